@@ -12,6 +12,7 @@
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
+- [A killed `record` costs its rooms the registry (open)](killed-record-costs-its-rooms-the-registry.md)
 - [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
 - [A longer retention revives an expired seal](longer-retention-revives-an-expired-seal.md)
@@ -30,6 +31,7 @@
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
 - [Watching for a class's members makes `shift` slow](spied-list-makes-replay-quadratic.md)
+- [A short block that was spoilt in memory counts as a copy (open)](spoilt-short-block-counts-as-a-copy.md)
 - [A stretch that outlasts retention is swept again at each expiry](stretch-that-outlasts-retention-is-swept-again.md)
 - [An `--until` inside a partition replays all of it](until-inside-a-partition-replays-it-all.md)
 - [A Date that is never read gets an order split refused](unused-date-refuses-an-order-split.md)

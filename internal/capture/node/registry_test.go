@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -318,6 +319,32 @@ func TestARunThatCameWholeOutOfASpoolIsNotHeldByItsRegisteredHeir(t *testing.T) 
 		p.cutOnceSettled()
 		time.Sleep(15 * time.Second)
 		p.expectBare("the answer", "agree")
+	})
+}
+
+func TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer(t *testing.T) {
+	OpenBug(t, "killed-record-costs-its-rooms-the-registry")
+	withProduct(t, func(p *product) {
+		options := recorder.Options{Name: "record", Registry: p.table, Spool: p.TempDir(), CatchUp: func(context.Context) error { return nil }}
+		applyUpTo := func(last int) *recorder.Recorder {
+			server := p.hostWith(options)
+			for _, replica := range p.members {
+				for n := 1; n <= last; n++ {
+					addOneAt(p.open(server, replica), history.Pos(n), n, n)
+				}
+			}
+			p.flush(server)
+			return server
+		}
+		p.host("home")
+		p.host("away")
+		crash(applyUpTo(10))
+		Check(applyUpTo(20).Close(p.soon()))
+		time.Sleep(15 * time.Second)
+		p.expectBare("while all are heard", "agree")
+		p.cutOnceSettled()
+		time.Sleep(15 * time.Second)
+		p.expectBare("beside a silent server that never had the room", "agree")
 	})
 }
 

@@ -83,3 +83,18 @@ func TestAShortMergeSpellsOutASpanThatIsOnlyPartlyInUse(t *testing.T) {
 		s.wantSound(t, l)
 	})
 }
+
+func TestRecordsThatBreakTheirChainAreNoCopyOnceMergedAndScrubbed(t *testing.T) {
+	OpenBug(t, "spoilt-short-block-counts-as-a-copy")
+	bubble(t, func(t *testing.T) {
+		s, peer, l := openAtThePeak(t, vfs.NewMem()), openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 200)
+		s.sendSpoilt(l, 100)
+		Check(s.Flush(t.Context()))
+		s.merge()
+		Must(s.Scrub(t.Context(), 0))
+		Check(peer.Import(Must(s.ReadAsStored("r", []Want{{"a", 1, 1, 200}}, math.MaxInt))))
+		Equal(t, "damaged", holdingOf(s.Store, l, 1).Damaged, history.Between(65, 128))
+		copied := holdingOf(peer.Store, l, 1)
+		Equal(t, "a peer takes it for a copy", copied.soundSince(100) <= 100, false)
+	})
+}

@@ -216,16 +216,21 @@ func TestWhatRestsOnDamageIsNoCopy(t *testing.T) {
 	}
 }
 
-// No node can see the flaw before it acknowledges the pack, since its sum is of the wrong records.
+// sendSpoilt sends a log with one record that breaks its chain. No node can see that before it acknowledges the pack, since its sum is of the wrong records.
+func (s *shortStore) sendSpoilt(l *packtest.Log, pos history.Pos) {
+	s.t.Helper()
+	run := l.Run(1, 1, l.End())
+	run.Link(new(history.Chainer), run.Prev)
+	run.Contents[pos-1] = bytes.Replace(run.Contents[pos-1], []byte("what"), []byte("that"), 1)
+	spoilt := new(pack.Shortener).Shorten(&run, new(pack.Basis), packtest.Start, time.Hour)
+	Equal(s.t, "refusals", Must(s.Append(s.t.Context(), packtest.PackShort(spoilt))), []Refusal(nil))
+}
+
 func TestShortRecordsThatBreakTheirChainReachNoReader(t *testing.T) {
 	for _, finder := range []string{"a read", "the merge"} {
 		bubble(t, func(t *testing.T) {
 			s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 200)
-			run := l.Run(1, 1, 200)
-			run.Link(new(history.Chainer), run.Prev)
-			run.Contents[99] = bytes.Replace(run.Contents[99], []byte("what"), []byte("that"), 1)
-			spoilt := new(pack.Shortener).Shorten(&run, new(pack.Basis), packtest.Start, time.Hour)
-			Equal(t, "refusals", Must(s.Append(t.Context(), packtest.PackShort(spoilt))), []Refusal(nil))
+			s.sendSpoilt(l, 100)
 			if finder == "a read" {
 				Equal(t, "read from the draft", wantSpans(t, everything(s.Store, l, 1), l), history.Between(1, 64).Add(129, 200))
 				time.Sleep(time.Second)
