@@ -46,6 +46,7 @@ type session struct {
 	oldest     moment      // up to which every partition is vouched for
 	heard      time.Time   // its last vouch to this node or, by their word, to others
 	poked      moment
+	pokes      int           // that still wait
 	hurried    moment        // by a roll call
 	pace       time.Duration // of that call
 	issued     moment        // its last token
@@ -172,7 +173,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 			r.await(ctx, s, due()-now)
 		}
 	}
-	awaited := echoes && (s.poked > issued || s.isHurriedSince(issued))
+	awaited := echoes && (s.poked > issued && s.pokes > 0 || s.isHurriedSince(issued))
 	s.issued = r.now()
 	token := protocol.Token{Life: r.life, Serial: uint64(s.issued)}
 	reply := protocol.VouchReply{Received: received, Answered: r.wall().UnixNano(), Token: token, Recorders: r.connected, Backlog: r.backlog, Awaited: awaited}
@@ -190,6 +191,8 @@ func (r *Roll) Poke(ctx context.Context, _ *wire.Session, request protocol.PokeR
 	s := r.session(request.Session)
 	poked := s.touched
 	s.poked = poked
+	s.pokes++
+	defer func() { s.pokes-- }()
 	if request.Check != 0 {
 		s.checks = append(s.checks, request.Check)
 		defer func() { s.checks = withoutOne(s.checks, request.Check) }()
