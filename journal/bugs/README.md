@@ -918,6 +918,7 @@
 - [A move while a parent is late blames the old replica](move-while-a-parent-is-late-blames-the-old-replica.md)
 - [A named pair agreed over a source that was lost](named-pair-agrees-over-a-lost-source.md)
 - [Marks that are made anew drop an expired split](new-marks-drop-an-expired-split.md)
+- [A newer reducer convicted an event that all replicas applied alike](newer-reducer-convicts-an-event-that-all-applied-alike.md)
 - [A Node replica that had moved stayed in use](node-move-keeps-a-mended-split-unhealed.md)
 - [Old incident skips the flush and names a later event](old-incident-skips-the-flush-and-names-a-later-event.md)
 - [One deploy swamped the sweeper](one-deploy-swamps-the-sweeper-for-an-hour.md)

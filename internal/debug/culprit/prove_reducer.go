@@ -1,6 +1,7 @@
 package culprit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -49,6 +50,9 @@ const (
 // TryReducer makes sure that the reducer is the replicas' own, on the events before a culprit that both
 // sides recorded alike or, if those are too few, on those after it too. It returns how many it reproduces.
 func TryReducer(in *facts.Input, room *timeline.Room, claim *proof.Claim, witnessed bool) (int, error) {
+	if claim.Kind == report.Misapplied && claim.At[0].Pos == 0 {
+		return tryWithNoSoundRecord(in, room, *claim)
+	}
 	var logs [2]*timeline.Log
 	var near [2][]*timeline.Entry
 	for side, at := range claim.At {
@@ -108,6 +112,32 @@ func TryReducer(in *facts.Input, room *timeline.Room, claim *proof.Claim, witnes
 		return reproduced, tryOnWholeState(in, room, claim.At, others, nil, false)
 	}
 	return reproduced, nil
+}
+
+// tryWithNoSoundRecord is TryReducer for an event that only a snapshot shows to be misapplied. A newer build's reducer gives
+// just such a snapshot, by a migration or a rebuild. Any other log that has the event stands in for the sound side.
+func tryWithNoSoundRecord(in *facts.Input, room *timeline.Room, claim proof.Claim) (int, error) {
+	suspect, err := room.Log(claim.At[1].Replica)
+	if err != nil {
+		return 0, err
+	}
+	for _, log := range room.Logs {
+		if log == suspect {
+			continue
+		}
+		records, err := recordsOf(log, log.End, claim.ID)
+		if len(records) > 0 {
+			claim.At[0] = history.Place{Replica: log.Replica, Pos: records[0].Pos}
+			return TryReducer(in, room, &claim, true)
+		} else if err != nil && !errors.As(err, new(*source.MissingError)) {
+			return 0, err
+		}
+	}
+	near, err := facts.Around(suspect, claim.At[1].Pos, facts.TrialReach/2)
+	if err != nil {
+		return 0, err
+	}
+	return 0, tryOnAny(in, slices.DeleteFunc(slices.Clone(near), func(e *timeline.Entry) bool { return e.Pos == claim.At[1].Pos }))
 }
 
 // excusedByLuck reports whether the reducer gives several outcomes for a record that it has failed on. It isn't asked once the trial is lost.

@@ -36,6 +36,11 @@ func (c *collector) beforeTheLoader(drift *judge.Split, incident *judge.Incident
 	if first == nil || change != drift.Change {
 		return drift, nil
 	}
+	if life.Base > 1 { // a loader that had the fault itself was no different, until the snapshot mended it
+		if own, err := c.sameFault(first, life.Place(life.Base-1)); own.Pos != 0 || err != nil {
+			return drift, err
+		}
+	}
 	at, err := c.sameFault(first, incident.Sides[1-drift.Side])
 	if at.Pos == 0 || err != nil {
 		return drift, err
