@@ -104,3 +104,7 @@ cfadaba has the old ones. Other files kept theirs.
 | `s.lock`, `s.resident`; `s.save`, `s.file`; `s.seal`, `s.tips`; `s.admit` | The same in `s.rooms`; `s.journal`; `s.drafter`; `s.admission` |
 | `s.index.runs`, `.rows`, `.edit`, `.floors` | `loadRuns`, `walkRows`, `editEntries`, `loadFloors` |
 | `pass.Span`, `pass.Add`, `Set.Parts` | `history.Interval`, `Positions.Add`, `protocol.PartsOf` |
+
+## Since then
+
+Merging, short records and the stream took `Store` to 201 methods. Keepsakes have since got a type of their own, which leaves 195. Nothing else was mechanical. Expiry, erasure, reclaiming and reading each use six parts or more, so a type for one would only hold a pointer to the Store, as `merge` and `scrub` do.

@@ -16,6 +16,6 @@
 | With no restore | Its hashes start from the empty state. |
 | While one home is down, and still has the old runs | Those come back as unheard ones, and move the new run. |
 
-So readers must first learn that a run may have been forgotten, and a log must not use a position twice. Neither was built. A run that never closed [stays for a like reason](reopening-a-log-often-lags-for-minutes.md).
+So readers must first learn that a run may have been forgotten, and a log must not use a position twice. Neither was built. The second needs a new stored fact, such as a least position for all logs that open after some time, which level 3 has no place for. And spares keep every claim too, so with five nodes or more a room stays on five. A run that never closed [stays for a like reason](reopening-a-log-often-lags-for-minutes.md).
 
 **Test.** `TestOpenBugAnExpiredRoomStaysInTheIndex` in `internal/capture/node`, expected to fail.
