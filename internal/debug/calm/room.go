@@ -23,6 +23,11 @@ type Alarm string
 
 func (a Alarm) Error() string { return string(a) }
 
+// ShowsADifference reports whether records disagree, which is mostly a split. The other alarms mostly follow a lost server, and come by the thousand.
+func (a Alarm) ShowsADifference() bool {
+	return slices.Contains([]Alarm{errTwoValues, errContent, errRepeat, errReplay, errStated, errHole}, a)
+}
+
 const errTooLarge Alarm = "too large"
 
 // Room is what is kept of a room between its blocks. The zero value has no record yet. It isn't safe for concurrent use.

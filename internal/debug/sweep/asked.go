@@ -37,7 +37,6 @@ func (l *lane) takeAskedFirst() *room {
 	if !l.oldestsTurn {
 		next = max(slices.IndexFunc(l.queue, func(r *room) bool { return r.isAsked }), 0)
 	}
-	r := l.queue[next]
-	l.queue, l.oldestsTurn = slices.Delete(l.queue, next, next+1), next > 0
-	return r
+	l.oldestsTurn = next > 0
+	return l.take(next)
 }

@@ -18,7 +18,7 @@ const (
 	// busyWorkers don't grow with the machine, whose cores other programs may have.
 	// The busiest room can go before those that wait, but not before those under way.
 	busyWorkers = 16
-	// alarmedWorkers make the first listings of rooms whose blocks aren't calm. They wait for the reducer, and for recorders.
+	// alarmedWorkers make the first listings of rooms whose blocks aren't calm, those with a difference first. They wait for the reducer, and for recorders.
 	alarmedWorkers = 64
 	// quietWorkers mostly wait for nodes. With 60,000 rooms they are enough for visits of up to 128 ms.
 	quietWorkers = 512
@@ -81,6 +81,8 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 	for now := time.Now(); s.mayTake(l, now); {
 		r := l.queue[0]
 		switch l {
+		case &s.alarmed:
+			r = l.take(max(slices.IndexFunc(l.queue, func(r *room) bool { return r.differs }), 0))
 		case &s.busy:
 			r = l.takeMostBehind(now)
 		case &s.backlog:
@@ -181,7 +183,11 @@ func (l *lane) takeMostBehind(now time.Time) *room {
 			best, most = i, events
 		}
 	}
-	r := l.queue[best]
-	l.queue = slices.Delete(l.queue, best, best+1)
+	return l.take(best)
+}
+
+func (l *lane) take(i int) *room {
+	r := l.queue[i]
+	l.queue = slices.Delete(l.queue, i, i+1)
 	return r
 }

@@ -458,3 +458,19 @@ func TestARoomWithManyUnmarkedRecordsIsVisitedThoughThereIsNoTimeToSpare(t *test
 		}
 	})
 }
+
+func TestARoomWhoseRecordsDifferGoesBeforeThoseThatOnlyCannotBeCompared(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		for _, room := range roomNames(2000)[len(rooms):] { // their visits take over two minutes
+			w.change(room, func(r *counters) { r.trouble = func() { time.Sleep(slowAfter - time.Second) } })
+			w.mu.Lock()
+			w.streams.blocks = append(w.streams.blocks, protocol.StreamBlock{Room: room, Data: []byte("no block")})
+			w.streams.filed = append(w.streams.filed, time.Now())
+			w.mu.Unlock()
+		}
+		w.count(rooms, blockEvery)
+		w.misapply(rooms[0])
+		w.count(rooms, 2*blockEvery)
+		w.wantSplits(rooms[0])
+	})
+}

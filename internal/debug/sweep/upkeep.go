@@ -1,7 +1,6 @@
 package sweep
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -78,9 +77,7 @@ func (l *lane) takeMostUnmarked(among int) *room {
 			best = i
 		}
 	}
-	r := l.queue[best]
-	l.queue = slices.Delete(l.queue, best, best+1)
-	return r
+	return l.take(best)
 }
 
 // takeForUpkeep gives every other turn to the oldest room.

@@ -96,7 +96,9 @@ type watching struct {
 	marking           int  // of unmarked, those that had come when the visit under way began
 	alarms            int  // in a row
 	// isAlarmed says that no visit has yet listed what its last alarm was about, or found that there is nothing to list.
-	isAlarmed            bool
+	isAlarmed bool
+	// differs says, while it is alarmed, that an alarm has shown a difference.
+	differs              bool
 	nextSeed, secondLook time.Time
 }
 
@@ -184,7 +186,8 @@ func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 		r.alarms++
 	}
 	isRecordsAlarm := !errors.Is(why, calm.ErrUnseeded) && !errors.Is(why, errNoSeed) && !errors.Is(why, errFull) && !errors.Is(why, errStuck)
-	if isRecordsAlarm {
+	if alarm, _ := errors.AsType[calm.Alarm](why); isRecordsAlarm {
+		r.differs = alarm.ShowsADifference() || r.differs && r.isAlarmed
 		l, r.isAlarmed, r.secondLook = &s.alarmed, true, now.Add(secondLookAfter)
 	}
 	switch {
