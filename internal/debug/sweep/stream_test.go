@@ -474,3 +474,26 @@ func TestARoomWhoseRecordsDifferGoesBeforeThoseThatOnlyCannotBeCompared(t *testi
 		w.wantSplits(rooms[0])
 	})
 }
+
+func TestAnAlarmKeepsItsPlaceThroughAFailedVisitAndABacklog(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		slowly := func(r *counters) { r.trouble = func() { time.Sleep(2 * slowAfter) } }
+		for _, room := range roomNames(2000)[len(rooms):] { // in doubt, for minutes
+			w.change(room, slowly)
+		}
+		for _, room := range roomNames(2500)[2000:] { // and busy
+			w.change(room, slowly)
+			w.write(room, 100*slice)
+		}
+		w.count(rooms, 3*blockEvery)
+		w.change(rooms[0], func(r *counters) { r.failure = source.ErrUnavailable })
+		w.record(rooms[0], 1)
+		w.change(rooms[1], func(r *counters) { r.events += 3 * slice })
+		w.misapply(rooms[1])
+		w.count(rooms[2:], blockEvery)
+		time.Sleep(2 * time.Second)
+		w.change(rooms[0], func(r *counters) { r.failure, r.splitsAt = nil, []uint64{1} })
+		w.count(rooms[2:], blockEvery)
+		w.wantSplits(rooms[:2]...)
+	})
+}
