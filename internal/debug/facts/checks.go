@@ -30,6 +30,19 @@ func (f *Facts) CompareLastChecks(x, y *End) (equal, sameEvents bool) {
 	return ours.Extra.State == theirs.Extra.State, ourCut.Equal(theirCut)
 }
 
+// StatedHashesDiffer reports whether two records are checks or restores that give unequal hashes of the recorded state.
+func (f *Facts) StatedHashesDiffer(places [2]history.Place) (bool, error) {
+	var stated [2]*timeline.Entry
+	for side, at := range places {
+		e, err := f.Retained(at)
+		if e == nil || e.Kind == history.Event || e.Whole() {
+			return false, err
+		}
+		stated[side] = e
+	}
+	return stated[0].Rounding == stated[1].Rounding && stated[0].Extra.State != stated[1].Extra.State, nil
+}
+
 // RecentCheck returns the newest check among a lineage's last records, and its events by then, or nothing.
 func (f *Facts) RecentCheck(e *End) (*timeline.Entry, *history.Cut) {
 	for record, err := range e.Life.Log.Backward(max(e.Life.Base, e.Pos-min(e.Pos, LastRecords))+1, e.Pos) {

@@ -59,9 +59,16 @@ func (f *Facts) SupposedStarts() (map[history.Place]*history.Cut, error) {
 		cut, err := f.CutOf(e)
 		if err != nil {
 			return nil, err
-		} else if holes := lost.Intersect(cut.Filled()).Without(cut); holes.Size() > 0 {
-			starts[e.Life.Begins] = holes.Union(cmp.Or(starts[e.Life.Begins], holes))
 		}
+		holes := lost.Intersect(cut.Filled()).Without(cut)
+		if holes.Size() == 0 {
+			continue
+		}
+		first, err := e.Life.First()
+		if err != nil {
+			return nil, err
+		}
+		starts[e.Life.Begins] = firstsOf(holes.Union(cmp.Or(starts[e.Life.Begins], first.Cut)))
 	}
 	return starts, nil
 }
@@ -93,7 +100,7 @@ func (f *Facts) supposeLateStarts(starts map[history.Place]*history.Cut) error {
 	return nil
 }
 
-// firstsOf returns each origin's events in a set from its first on, up to the first that the set lacks.
+// firstsOf returns each origin's events in a set from its first on, up to the first that the set lacks. The result has no holes.
 func firstsOf(events *history.Cut) *history.Cut {
 	firsts, tops := history.NewCut(events.Origins()), map[uint32]uint64{}
 	for top := range events.Tops() {

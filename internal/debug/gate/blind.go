@@ -20,25 +20,34 @@ func (g *Gate) recordedStatesWereEqual(found *finding.Finding) (*ruling.Doubt, e
 	if found.Kind != judge.OwnDrift || !g.Extent.StartsBlind() {
 		return nil, nil
 	}
-	var running [2]history.StateHash
-	for side, at := range found.At {
-		life := g.Extent.At(at)
-		leftATrace := func(other *finding.Finding) bool { return other.Kind == judge.Drift && g.LeadsTo(other.Shown(), at) }
-		if life == nil || life.Root().Attached || slices.ContainsFunc(g.All, leftATrace) {
-			return nil, nil
-		}
-		progress, err := life.Log.ProgressAt(at.Pos)
-		if err != nil {
-			return nil, err
-		}
-		running[side] = progress.State
-	}
-	if running[0] == running[1] {
-		return nil, nil
+	if differ, err := g.recordedStatesDiffer(found.At); !differ || err != nil {
+		return nil, err
 	}
 	r := ruling.Earlier("the recorded states of replicas %q and %q differ too, on a key whose earlier value is unknown: a check that lists the state settles it",
 		min(found.At[0].Replica, found.At[1].Replica), max(found.At[0].Replica, found.At[1].Replica))
 	return g.BlameRetention(r), nil
+}
+
+// recordedStatesDiffer reports whether two records have unequal hashes that no drift accounts for. Those of a late log count only where it states them.
+func (g *Gate) recordedStatesDiffer(places [2]history.Place) (bool, error) {
+	var running [2]history.StateHash
+	late := false
+	for side, at := range places {
+		life := g.Extent.At(at)
+		leftATrace := func(other *finding.Finding) bool { return other.Kind == judge.Drift && g.LeadsTo(other.Shown(), at) }
+		if life == nil || slices.ContainsFunc(g.All, leftATrace) {
+			return false, nil
+		}
+		progress, err := life.Log.ProgressAt(at.Pos)
+		if err != nil {
+			return false, err
+		}
+		running[side], late = progress.State, late || life.Root().Attached
+	}
+	if late {
+		return g.StatedHashesDiffer(places)
+	}
+	return running[0] != running[1], nil
 }
 
 // partedSomeReplica is the premise of a drift that it didn't only make its side like others, which began blind with that change.

@@ -25,7 +25,7 @@ func (h *Healer) MayLiveOn(found *finding.Finding) bool {
 	if slices.ContainsFunc(found.Effects, addsDoubt) || h.mayGoOnUnseen(found) || h.sideMayStay(found) || h.rightSideMayStay(found) {
 		return true
 	}
-	if h.twinMayStay(found) || h.causeMayLast(found) {
+	if h.twinMayStay(found) || h.lateLogMayHoldIt(found) || h.causeMayLast(found) {
 		return true
 	}
 	if found.Upheld() { // the loaders' poll has put what still differs down to the odd one
@@ -165,6 +165,16 @@ func (h *Healer) twinMayStay(found *finding.Finding) bool {
 			return opposesOneInUse && h.Damage.Unmended(found, s) || h.endsDamaged(e, found, s)
 		})
 	})
+}
+
+// lateLogMayHoldIt reports whether a log that began late still differs from another in use on one of a split's keys, for no known cause.
+// It may have begun as a copy of the wrong side, and then to equal it heals nothing.
+func (h *Healer) lateLogMayHoldIt(found *finding.Finding) bool {
+	isLate := func(side history.Place) bool { root := h.Unstarted(side); return root != nil && root.Attached }
+	lasts := func(i *judge.Incident) bool {
+		return finding.OlderThanRecords(i) && slices.ContainsFunc(i.Sides[:], isLate) && h.InSight(i, 0) && h.InSight(i, 1)
+	}
+	return slices.ContainsFunc(found.Keys, func(key string) bool { return slices.ContainsFunc(h.Damagers(key), lasts) })
 }
 
 // endsDamaged reports whether a lineage is on a side of a sighting that may be wrong, and was never seen to be rid of it.

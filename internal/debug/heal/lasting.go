@@ -71,15 +71,8 @@ func (h *Healer) masked(found *finding.Finding, s finding.Sighting) bool {
 // statesDifferedToo reports whether own hashes were last compared at records that state unequal hashes of the recorded state.
 // That may be all that they show, and may have been overwritten since.
 func (h *Healer) statesDifferedToo(s finding.Sighting) bool {
-	var stated [2]*timeline.Entry
-	for side, at := range s.At {
-		e, err := h.Retained(cmp.Or(s.Incident.By[side], at))
-		if e == nil || e.Kind == history.Event || e.Whole() {
-			return err != nil // nothing unread is a witness
-		}
-		stated[side] = e
-	}
-	return stated[0].Rounding == stated[1].Rounding && stated[0].Extra.State != stated[1].Extra.State
+	differ, err := h.StatedHashesDiffer([2]history.Place{cmp.Or(s.Incident.By[0], s.At[0]), cmp.Or(s.Incident.By[1], s.At[1])})
+	return differ || err != nil // nothing unread is a witness
 }
 
 // lastsOnlyByALink reports whether a split was seen to heal, and seems to last in a copy with no `from` whose keys another fault has spoiled.
