@@ -36,7 +36,7 @@ func sweeperSizes(allowed int64) sizes {
 	floor := min(allowed/8, 512*mib)
 	return sizes{
 		state:     max(allowed/2-fixedBytes, leastState),
-		usualHeap: floor + min(allowed/2, 4096*mib), mostHeap: floor + allowed*3/4, hugePages: hugePagesOf(allowed, 2048*mib), floor: floor,
+		usualHeap: floor + min(allowed/2, 16384*mib), mostHeap: floor + allowed*3/4, hugePages: hugePagesOf(allowed, 2048*mib), floor: floor,
 	}
 }
 
