@@ -181,5 +181,5 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The oldest program](oldest-program.md) | What happens to a program older than 98968dba, and what of levels 0 and 1 stays? |
 | [A node's return](a-nodes-return.md) | Why was the quarter in which a killed node returns the worst, and what does a restart cost by closed rooms? |
 | [A tester of the stream](a-tester-of-the-stream.md) | Can a user hide a split from the stream, get a false `agree`, or lose a record? |
-| [v0.6 beside the first version and NATS](comparisons-of-v0.6.md) | What has got cheaper since the first version, what slower, and what does the peer take? |
+| [v0.6 beside v0.5, the first version and NATS](comparisons-of-v0.6.md) | What has got cheaper since the first version, what slower, and what does the peer take? |
 | [Ten times, on a node](ten-times-on-a-node.md) | What grew with recorders and nodes rather than with records, and why did an overload feed on itself? |

@@ -1,6 +1,34 @@
-# v0.6 beside the first version and NATS JetStream
+# v0.6 beside v0.5, the first version and NATS JetStream
 
 Each section had a fresh virtual machine of 32 cores (AMD EPYC) that ran nothing else, so compare only within one. The two sides ran in turn, and every run is here.
+
+## Against v0.5
+
+```sh
+splitpoint-lab bench day --seed SEED [--program OLD --forms hashes,bare --registry=false]
+```
+
+The seeds were 9721 to 9723, and the host took 0.12 cores at most. v0.5 is 98968dba, which has no registry and no `--live`. In two of its runs late packs waited 5 s for the senders' cores. No log was lost or changed on either side.
+
+| | 98968dba | 2c4e6733 |
+| --- | --- | --- |
+| Held | No, no, no | Yes, yes, yes |
+| Saved, of 1,255 thousand a second | 818, 958, 891 | 1,254, 1,251, 1,254 |
+| Wrong answers | 0 of 13,320 | 0 of 13,584 |
+| Pages right, with two hashes | 0 of 48, 2 of 55, 1 of 57 | All 170, and in both other forms |
+| Healthy rooms that agree | 0 of 68, 6 of 70, 1 of 61 | All 198 |
+| A page's p99, ms: calm | 10,690, 16,793, 13,568 | 59, 134, 86 |
+| ... storm | 13,921, 15,614, 13,623 | 268, 1,510, 324 |
+| ... a node down | 17,424, 14,127, 15,450 | 256, 545, 1,530 |
+| ... its return | 19,029, 11,287, 13,640 | 176, 210, 416 |
+| `agree`'s p99, ms | | 428, 2,599, 284 |
+| Acknowledgements' p99 in the worst quarter, s | 118, 92, 100 | 0.85, 0.80, 1.15 |
+| Splits listed | 34 of 1,512, 140 of 1,339, 83 of 1,381 | 1,627 of 1,628, all 1,477, 1,561 of 1,562 |
+| Nodes' µs a record | 12.4, 10.8, 11.7 | 5.8, 6.0, 5.9 |
+| Largest node, GB | 2.8, 2.7, 2.7 | 3.7, 3.5, 3.5 |
+| The killed node is ready, s | Not in 50 | 3.4, 2.9, 3.2 |
+
+The page of 1,530 ms waited for a skip; without such waits that run's p99 was 416 ms. The 1,510 ms in a storm and the 2,599 ms `agree` weren't traced.
 
 ## Against the first version
 
