@@ -113,3 +113,72 @@ The first merge showed that the copies had [a wrong answer](bugs/named-pair-gets
 The page's one table had mixed facts, claims and ways of asking, so several rows fitted one bug. It now has three, in that order. `finding`'s comment had listed rules that four other packages apply, and now names their owners.
 
 **Still in two places.** Lost records bear on a split in `gate`, where they may explain it, and in `silence`, where they may hide another. Whether two last records differ is asked in `finding` and in `backstop`, which is meant to share no code.
+
+## A second reviewer's trial
+
+A model reviewer that wrote none of the code tried 64a1076a against this bar: "a reviewer who didn't write it can say, from docs/architecture.md and the package comments alone, where each of five past bugs would be fixed, and finds one place for each."
+
+**The trial failed:** four guesses of five were right. Each of the five rules is in one package.
+
+`shuf` drew them once from 376 bugs, and none was put back. Those are the bugs that aren't marked open, say how they showed, and have a test in `internal/debug` or `internal/lab/truth`. The reviewer saw each one's title and "How it showed", and wrote down its guesses before it read the causes, the code or this file. It then looked for copies of each rule by its callers and by `git grep`, which can miss one in other words.
+
+| Bug | Guess | Where the rule lives | Near it |
+| --- | --- | --- | --- |
+| [Two drifts far apart cancel](bugs/drift-on-hot-key-named-by-replica-name.md) | `judge`: right | `beside` in `judge/floats.go` | `aPeerDriftedAlike` and `driftedAlike` in `finding`, and `driftedAlone` in `gate`, ask whether another side made the same change, for blame, damage and a premise. |
+| [An overwritten bad load is refused](bugs/overwritten-bad-load-is-refused-with-own-hashes.md) | `judge`: **wrong** | `comparedOnlyBefore` in `finding/causes_own_hashes.go` | `causeMayLast` in `heal` also weighs own hashes against their cause. |
+| [`cat` stops at expiry](bugs/expiry-during-cat-drops-the-rest.md) | `inspect`: right | `Listing.Walk` in `inspect/list.go` | Before the first record it leaves the same race to `scope.Read`, whose row fitted too. |
+| [Whole states that were never compared agree](bugs/whole-states-that-never-match-agree-past-retention.md) | `agree`: right | `requireWholeStatesCompared` in `agree/whole_states.go` | |
+| [No fault on a busy key is named](bugs/hot-key-after-opening-restores-gives-no-culprit.md) | `judge`: right | `sighted` and `follows` in `judge/floats.go`, with `followsRoot` in `hashes.go` for a change that only a hash shows | `finding/rank_since_states.go` has its own test of "after all that the other side has lost", for a split that has expired. |
+
+**Why the guess was wrong.** The page names own hashes only in `judge`'s row, which comes before `finding`'s. The second choice was `gate`, for the `undecided`. `finding`'s comment does say "which splits only echo a drift or a skip", but not that unequal own hashes are such a split, and its row on the page doesn't mention echoes.
+
+### Lines of `internal/debug`
+
+These count all lines of Go files but `_test.go`, with comments and blank lines. The total has grown by 13,933 lines, or 21%, which includes new features. The largest package had 22,245 lines, and now has 6,887.
+
+| Package | 98968dba | 64a1076a |
+| --- | --- | --- |
+| `sweep` | 5,187 | 6,887 |
+| `inspect` | 5,445 | 5,759 |
+| `pass` | 6,872 | 5,712 |
+| `gate` |  | 4,470 |
+| `judge` | 4,437 | 4,462 |
+| `verdict` | 22,245 | 4,101 |
+| `finding` |  | 4,064 |
+| `facts` |  | 2,835 |
+| `timeline` | 2,501 | 2,716 |
+| `render` | 2,128 | 2,484 |
+| `archive` | 2,462 | 2,447 |
+| `lineage` | 2,065 | 2,341 |
+| `replay` | 2,047 | 2,293 |
+| `listing` |  | 2,234 |
+| `scope` | 1,904 | 2,185 |
+| `collate` |  | 2,133 |
+| `calm` |  | 2,126 |
+| `serve` | 1,881 | 2,052 |
+| `culprit` |  | 1,705 |
+| `heal` |  | 1,573 |
+| `marks` | 1,384 | 1,551 |
+| `silence` |  | 1,428 |
+| `lookup` | 1,368 | 1,377 |
+| `visit` |  | 1,346 |
+| `casefile` | 1,045 | 1,230 |
+| `agree` |  | 1,157 |
+| `roster` |  | 941 |
+| `ask` | 666 | 860 |
+| `proof` | 648 | 843 |
+| `rebuild` |  | 730 |
+| `compare` |  | 706 |
+| `backstop` | 591 | 626 |
+| `report` |  | 558 |
+| `jsondiff` | 212 | 411 |
+| `expected` |  | 237 |
+| `ruling` |  | 199 |
+| `analysis` |  | 178 |
+| `audit` | 132 | 133 |
+| `tap` |  | 63 |
+| **Total** | **65,220** | **79,153** |
+
+```sh
+git grep -c '' 64a1076a -- 'internal/debug/*.go' ':!*_test.go' | awk -F'[:/]' '{n[$4] += $NF} END {for (p in n) print p, n[p]}'
+```
