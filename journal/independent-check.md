@@ -4,7 +4,7 @@ Written by one model and repeated by another, neither of which had written any o
 
 Runs 1 to 4 at the full load were made by a third, and runs 5 to 7 by a fourth.
 
-**The last runs at the full load pass, on three nodes and on four.** No run has lost an acknowledged record or given a wrong verdict. The run before them failed on two needless refusals, whose cause is fixed. Three nodes pass with no margin: after a cut from all, a record waited 10.6 s beyond the cut's end, which only the judge's 3 s of grace excuse. See [At the full load](#at-the-full-load) and [Not checked](#not-checked). [The newest runs](#with-the-queue-bundles-merging-and-the-stored-feed) had a tenth of that load.
+**Outside a trial that destroyed every copy, no run has lost an acknowledged record, and none has given a wrong verdict.** Many failed on lateness or needless refusals. [The newest runs](#at-level-3) are at a sixtieth of the full load. The last [at the full load](#at-the-full-load) are of much older code, and pass on three nodes and on four. Three pass with no margin: after a cut from all, a record waited 10.6 s beyond the cut's end, which only the judge's 3 s of grace excuse. See also [Not checked](#not-checked).
 
 ## What is promised
 
@@ -417,6 +417,86 @@ A replica moved through a server that was cut off, and 24 ms later went on at a 
 | A trial on real processes asks `dump` again if it took over a second | **No**: on a slow machine a missing copy gets up to 20 tries to appear. That trial isn't in the repository. |
 
 The rewritten fixture of merged files, `FuzzDecodeLabel` and the steps of `bench aged` were not read.
+
+## At level 3
+
+A model that wrote none of the product made these, on four cores of a machine whose load average was 40 to 90.
+
+### What is promised, and what holds it
+
+| Promise | Before | Now |
+| --- | --- | --- |
+| The five promises; old and empty disks; a listing within 30 s | [Rows 1 to 13](#what-is-promised) | The same. `each-fault`, `power` and `registry` put back an old disk, and all but `overload` an empty one. |
+| Short records lose nothing and change no answer | On by default, but nothing showed it | Each run but `upgrade` must raise `unfounded_records_total`, which only short records can. |
+| Merging changes no answer | All but `each-fault` have periods of a minute or less | The same. At this load every merge spells its records out, so one build had them all stay short. |
+| Rot is mended | The simulation only | `rot` flips bits in one node's blocks, deletes a file, refills another node and loses the third. |
+| A registered recorder's silence bears only on its own rooms, and no run is missed (point 32) | **No schedule had a registry** | `registry`, on PostgreSQL, in Go and through `record`. A kill or a cut excuses nothing in another room. Ten rooms close, and have their fault on a recorder that no node has heard. |
+| Logs open and close by riders | Only under `deploys`, by the fleet's own judge | An eighth of the probe's rooms too |
+| Shedding loses nothing, and gives no answer from partial data | **No**: the load's recorders wait when full, and so never shed | `overload`, which must raise `shed_ratio` |
+| The sweeper's stream misses no split, and invents none | Row 13 | The same, and [with flipped bits](#flipped-bits-and-lost-records) |
+| `--live` (point 31); an export gives the same answer | No | `--live` as each live room's fault shows, and each room's export at the end. Both are judged as `bisect` is. |
+| `compare` and `rebuild` (points 36 and 37) | No | At the end, with a node dead: each room's outcome and first event, and the faulty replica's state or a refusal across its gap |
+| An upgrade to level 3, and going back before it | `upgrade` | The same, from 98968dba |
+
+The packages' tests alone hold `expect`, tags, narrowed headlines, reducers with two outcomes and `--check-fix` (points 33 to 35, 38 and 39). So they do for a registry that is down, and for the order of shedding and its promotions.
+
+### The runs
+
+The loads were chosen before the first run, and no seed or limit was changed. `bench load` had `--small --replicas 3,4,5 --rate 20000 --rooms 1000 --senders 12 --workers 2`, and `each-fault` 360 s. `deploys` had `--rooms 1000 --servers 12 --rate 2000 --pages 60 --healthy 60 --seed 4401`, and `overload` had `--rooms 1000 --servers 100 --rate 4000 --pages 30 --healthy 30 --seed 4402 --forms hashes`. The probe adds 4,000 lines a second. Disks were in memory. The runs on 6bfcd213 had the earlier probe.
+
+| Commit | Schedule | Lines | Verdicts | Reads | The load's records read back | Broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6bfcd213 | `power` | 862,251 | 1,852 | 3,637 | 4.5 million | 0 |
+| 6bfcd213 | `deploys` | 618,757 | 945 | 2,117 | 0.5 million | **1 late listing** |
+| 6bfcd213 | `upgrade` | 776,492 | 1,826 | 3,433 | 4.1 million | 0 |
+| 6bfcd213 | `expiry` | 393,992 | 900 | 1,714 | 4.2 million; 1.3 expired | 0 |
+| 6bfcd213 | `zones` | 812,509 | 1,407 | 3,027 | 4.5 million | 0 |
+| 6bfcd213 | `each-fault` | 1,537,650 | 1,674 | 4,562 | 7.3 million | 0 |
+| 1fd9e99c | `registry` | 665,706 | 1,372 | 2,770 | 3.5 million | **14 needless refusals, 3 late listings,** and 27 of the probe's own making |
+| 1fd9e99c | `rot` | 732,509 | 2,090 | 3,842 | 3.9 million | 0 |
+| 1fd9e99c | `rot`, with merges left short | 690,033 | 1,627 | 3,192 | 3.9 million | 0 |
+| 1fd9e99c | `overload`, with 69% shed | 660,007 | 789 | 2,100 | 1.3 million | **2 late listings** |
+| ca39c29b | `registry` | 665,719 | 1,459 | 2,836 | 3.5 million | **20 needless refusals, 3 late listings** |
+@RUNS@
+- **`deploys`.** A skip was listed after 33 s, of which 10 are its grace. The cores were 99% busy, partly with builds. [That is a known bug](bugs/skips-are-listed-late-through-deploys.md).
+- **`registry`.** All of the product's failures are in rooms whose `record` was killed and continued: [a new bug](bugs/killed-record-costs-its-rooms-the-registry.md). The schedule fails until that is mended.
+- **The probe's own 27.** Its first version planted skips in logs with automatic positions and no opening restore. The refusal as `earlier` is right there, and documented. Such rooms now give their positions, as they did before.
+- **`overload`.** Two skips from during the overload were first listed 37 s after it, as rooms that differ.
+
+With no registry the probe always has a killed recorder, which excuses refusals of closed rooms, and skips that are named minutes late. So only `registry` demands those answers during faults.
+
+### Flipped bits and lost records
+
+[An experiment](../experiments/flipped-bits) spoils short records and gives them sound checksums, as faulty memory would. It ran on 1fd9e99c with every merge left short.
+
+| | Blocks spoilt | Verdicts | Result |
+| --- | --- | --- | --- |
+| On one node, under `rot` | 1,022 | 2,122 | Nothing broken. That node counted up to 1,003 damaged ranges. |
+| On all three, twelve times | 8,375 | 1,087 | Nothing broken |
+| Then each loses its first file | | 151 | Records are lost, and refused as `chain` with their ranges. No verdict or listing was wrong, and no record altered. One `cat` printed other hashes past the loss, as the manual says it may. |
+
+### The design's rules, one by one
+
+| Rule for short records | Today |
+| --- | --- |
+| 1. A node acknowledges only what it can spell out | Kept, by `ingest.bears`, and for imports by `founded`. Expiry keeps the values at a floor. |
+| 2. A sum of the records, and each edit applied back | Kept. A pack that fails is sent whole. |
+| 3. Every reader checks the chain | Kept for questions, visits and exports: `short.Speller` is the only way to records. **Not for the stream,** see below. |
+| 4. Only copies that can be spelled out count | Kept for lost or rotten records. **Not for a record that memory has spoilt in a period that stays short:** it passes the merge and the scrub, and a peer copies it. [That is open](bugs/spoilt-short-block-counts-as-a-copy.md). It can end in a loss, and never in a wrong answer. |
+| 5. Forget only to get a second copy | Mostly. A log also forgets for a third home, at most once in 10 s, which costs only bytes. |
+| 6. Older readers never get marks as values | Kept: nodes spell out for all but the stream and a peer that asks, and no short record is sent below level 3. |
+
+The stream names no split, so it can't give a false culprit. A spoilt record raises an alarm, and the visit reads checked records. But the stream does bear on marks: a visit replays nothing that the stream has found calm, and goes by run and position, not by chain (`visit/brief.go`). It still compares the checked values itself. So a false `agree` needs a fault that only a replay shows, and a flip that turns just that record into the right one. That was reasoned, and not produced.
+
+The other two lists were held against the code and the tests' names, less closely.
+
+| Rules | Today |
+| --- | --- |
+| Numbered runs, 1, 2, 6 and 8, as carried over to the registry | Traces outrank it, a load fails if neither it nor the nodes take the run, and it is read by a write with a generation. Rule 8 is given up: a question may read it before any roll has failed, and the first after it hangs waits 2 s. |
+| `--live`, 7 | Kept |
+| Riders, 1 to 4 | Kept, but a claim shares its pack's fsync only as a rule. No record is sent before its run's base is saved. |
+| Shedding, 5 to 7 | Kept |
+| 8. Never shed catching up | It has a floor of 18% of a node, but third copies only 2 to 4%. |
 
 ## Not checked
 

@@ -117,3 +117,23 @@ Read by a model that had made none of these changes. Two checks were looser with
 | `TestAValueThatIsWrongOrLostRaisesAnAlarm` | **Weaker, as the stream is:** it checks no chain, so a wrong value shows at the next checkpoint, and not in its own record. The stream gives no answer and stores no mark, and each reader still checks chains. |
 | The judge, in `mayRestartWithItsLike` | It excuses one more shape of drift, whose twin room has the same records and no split. |
 | `TestSparesHearOfTheRunsThatRide` | It asks at once for the one spare that an opening waits for, and for both 10 ms later, which is long before repair. |
+
+## The three that were left, and the last changes
+
+Read by a model that had made none of these changes. None is looser than its reason.
+
+| Check | Reading |
+| --- | --- |
+| `TestAnOutlineOfABatchIsThatOfItsRecords` | **Looser, and right.** It no longer compares an event's number or its count of spans, since each body of a batch is an event of its own. Only the collator reads that count, and never of such an outline, so a wrong one passes this test. Every value, hash, key and parent is still compared. It gives no earlier values, which is left to the tests of `calm`: those fail if a body's uses are repeated on other values. |
+| `inSmallFiles`, in `merge_steps_test.go` | As strict. With its old sizes the test fails on its own demand for several files. With the new ones its 285 power cuts run through the sorted copy too. It is at level 1, so no cut at each step meets a merge that stays short. |
+| `TestAFloorIsFoundInBoundedMemoryWhereverTheBulkIs`, in `bulk_test.go` | As strict. The bound is the same, on the counter that took the old one's place. It fails if the spelling never recycles. |
+| The Redux test that records add up | **Looser, and right.** A key that a replay leaves out now counts as unchanged, as the reducer's protocol says. A changed key that is left out, or an extra one, still fails. It ignores the fields `reached` and `unwatched`, whose effects have tests of their own. |
+| The oracle's `loadedAnUnsentFault` | **Looser, and right.** Only an early listing may have this drift, on no replica, at a restore with no `from`, and on keys that the source got wrong in a record still unsent. Its test shows that the twin has the same records, and four near misses fail. |
+| `CheckListingPastALoss` | **Looser.** "Nothing shows that it has healed" now passes beside a `gap` too, in a room with a real fault. That claims no difference. It doesn't check that the gap is what hides the healing. |
+| `TestIncompleteAnswersGetNoOtherObjection` | Stricter: two allowances are gone. |
+| The fleet's read-back under retention | As strict, but for records older than a time that its caller gives, which it knows to 10 s. With no such time, an expired record is a fault. |
+| `claimsOn`, in the riders' tests | As strict. It passes over a run with no claim yet, where it panicked. |
+| `TestDocuments`, `kept_test.go` | Five examples moved and still run. Two calls were renamed. |
+| The day's pages on separate machines | **An easier load,** changed after three runs that didn't hold: shards page and deploy in turn and not at one instant, and once a second as on one machine, where it was three times. Read from its author's account only. Runs from before and after can't be compared. |
+
+One change to the product was read too. A muster no longer gives the last node half a second if every recorder on the roll has a registry. Rows then stand in for what only that node knows. A recorder with no registry that only a slow node has heard is now passed over, as one that no node has heard always was. It must be cut off from two nodes, and so has saved nothing.
