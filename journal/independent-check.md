@@ -457,7 +457,9 @@ The loads were chosen before the first run, and no seed or limit was changed. `b
 | 1fd9e99c | `rot`, with merges left short | 690,033 | 1,627 | 3,192 | 3.9 million | 0 |
 | 1fd9e99c | `overload`, with 69% shed | 660,007 | 789 | 2,100 | 1.3 million | **2 late listings** |
 | ca39c29b | `registry` | 665,719 | 1,459 | 2,836 | 3.5 million | **20 needless refusals, 3 late listings** |
-@RUNS@
+| ca39c29b | `expiry` | 399,260 | 1,248 | 2,183 | 4.7 million | 0 |
+| ca39c29b | `upgrade` | 783,496 | 1,963 | 3,838 | 4.1 million | 0 |
+
 - **`deploys`.** A skip was listed after 33 s, of which 10 are its grace. The cores were 99% busy, partly with builds. [That is a known bug](bugs/skips-are-listed-late-through-deploys.md).
 - **`registry`.** All of the product's failures are in rooms whose `record` was killed and continued: [a new bug](bugs/killed-record-costs-its-rooms-the-registry.md). The schedule fails until that is mended.
 - **The probe's own 27.** Its first version planted skips in logs with automatic positions and no opening restore. The refusal as `earlier` is right there, and documented. Such rooms now give their positions, as they did before.

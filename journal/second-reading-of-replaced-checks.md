@@ -136,4 +136,4 @@ Read by a model that had made none of these changes. None is looser than its rea
 | `TestDocuments`, `kept_test.go` | Five examples moved and still run. Two calls were renamed. |
 | The day's pages on separate machines | **An easier load,** changed after three runs that didn't hold: shards page and deploy in turn and not at one instant, and once a second as on one machine, where it was three times. Read from its author's account only. Runs from before and after can't be compared. |
 
-One change to the product was read too. A muster no longer gives the last node half a second if every recorder on the roll has a registry. Rows then stand in for what only that node knows. A recorder with no registry that only a slow node has heard is now passed over, as one that no node has heard always was. It must be cut off from two nodes, and so has saved nothing.
+One change to the product was read too. A muster no longer gives the last node half a second if every recorder on the roll has a registry. Rows then stand in for what only that node knows. A recorder with no registry that only a slow node has heard is now passed over, as one that no node has heard always was. With only one node in reach it has saved nothing.
