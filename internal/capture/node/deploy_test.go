@@ -95,7 +95,11 @@ func TestManyShortRunsAreGoneOnFromWithNoReadAndComparedInOne(t *testing.T) {
 			r.record("r", n, n, "x")
 		}
 		Equal(r.T, "the reads of the openings", reads(), 0)
-		r.record("r", 1, 13, "x")
+		again := r.recorder("again")
+		r.cut("again", r.names()...) // or it may compare the first records before it has been given the last
+		give(again, "r", 1, 13, "x")
+		r.heal()
+		Check(again.Close(r.soon()))
 		Equal(r.T, "the reads of the comparison", reads(), 1)
 		r.expectSound("x1-13 closed")
 	})

@@ -123,6 +123,7 @@ func TestRecordsAreShortOnlyFromLevel3(t *testing.T) {
 	withClusterAs(t, 3, func(m *cluster.Map) { m.Retention = time.Hour }, func(r *rig) {
 		rec, tap := r.tappedRecorder()
 		r.save(rec, "r", 1, 10, "x")
+		r.awaitWhole() // or its third copy may be the last to leave
 		r.save(rec, "r", 11, 20, "x")
 		r.awaitWhole()
 		runs := tap.take()
