@@ -12,6 +12,7 @@
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
+- [A joiner's rebuilt snapshot convicts an old event (open)](joiners-rebuilt-snapshot-convicts-an-old-event.md)
 - [A killed `record` costs its rooms the registry (open)](killed-record-costs-its-rooms-the-registry.md)
 - [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
@@ -19,6 +20,7 @@
 - [A lost zone can't be replaced after a power cut](lost-zone-cannot-be-replaced-after-a-power-cut.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
+- [A named pair gets a later culprit beside a lost run (open)](named-pair-gets-a-later-culprit-beside-a-lost-run.md)
 - [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)

@@ -10,4 +10,4 @@
 
 **Test.** `TestASnapshotThatANewerReducerHasMadeConvictsNoEventThatAllAppliedAlike` in `internal/debug/verdict`. Both cases fail without the fix.
 
-**Residue.** A new replica that opens with such a snapshot can still get the event named, if the reducer passes its trial because it differs on fewer than three events nearby. A sound replica whose capture began late leaves the same records. A `from` or `--build-cmd` settles it.
+**Residue.** A new replica that opens with such a snapshot [can still get the event named](joiners-rebuilt-snapshot-convicts-an-old-event.md), if the reducer passes its trial: it differs on fewer than three other events nearby, or only one log has the event. A sound replica whose capture began late leaves the same records. A `from` or `--build-cmd` settles it.

@@ -65,3 +65,57 @@ func TestANamedPairIsRefusedWhileItMayGoBackToAReplicaThatIsLeftOut(t *testing.T
 		})
 	}
 }
+
+// c misapplies u:2, and b u:3. Then a loads c's state on a cut-off server, or does nothing there, and that server is lost.
+func TestOpenBugANamedPairGetsNoLaterCulpritBesideALostRun(t *testing.T) {
+	OpenBug(t, "named-pair-gets-a-later-culprit-beside-a-lost-run")
+	for name, moves := range map[string]bool{"an open run is sealed": false, "an unheard run is written off": true} {
+		t.Run(name, func(t *testing.T) {
+			past := func(loads, returns bool) (outcome, saved string) {
+				withClusterAs(t, 3, retainAWeek, func(r *rig) {
+					home, away := r.server("home", r.TempDir()), r.server("away", r.TempDir())
+					serverOfA := away
+					if moves {
+						serverOfA = home
+					}
+					a, b, c := Must(serverOfA.Log("r", "a")), Must(home.Log("r", "b")), Must(home.Log("r", "c"))
+					for _, log := range []*recorder.Log{a, b, c} {
+						Check(log.Restore(counterAt(1, 1)))
+					}
+					addOne(a, 2, 2)
+					addOne(b, 2, 2)
+					addOne(c, 2, 50)
+					addOne(a, 3, 3)
+					addOne(b, 3, 900)
+					applyFound(c, 3, 50)
+					if moves {
+						Check(a.Close())
+					}
+					time.Sleep(15 * time.Second)
+					r.cut("away", "*")
+					if loads {
+						if moves {
+							a = Must(away.Log("r", "a"))
+						}
+						Check(a.Restore(counterAt(3, 51)))
+					}
+					if returns {
+						r.bringBack(away)
+					} else {
+						r.loseWhileCutOff(away, func() {})
+						r.sealGone(r.reader)
+					}
+					outcome, saved = r.outcomeOf(verdict.Query{Replicas: []string{"a", "b"}}), r.savedContent()
+					Equal(r.T, "the whole room", r.outcomeOf(verdict.Query{}), "misapplied u:2 on c")
+				})
+				return outcome, saved
+			}
+			truth, _ := past(true, true)
+			Equal(t, "had the server come back", truth, "misapplied u:2 on c")
+			outcome, saved := past(true, false)
+			_, twin := past(false, false)
+			Equal(t, "the records of the two pasts", saved, twin)
+			Equal(t, "once it is lost", outcome, "refused")
+		})
+	}
+}

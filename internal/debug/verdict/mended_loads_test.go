@@ -37,3 +37,39 @@ func TestASnapshotThatANewerReducerHasMadeConvictsNoEventThatAllAppliedAlike(t *
 		})
 	}
 }
+
+// In one past, c opens with a snapshot that a newer reducer has made, and no replica got u:1 wrong.
+// In the other, c applied u:1 as the reducer does before its log began, and the others are at fault.
+func TestOpenBugAJoinersSnapshotFromANewerReducerConvictsNoEvent(t *testing.T) {
+	OpenBug(t, "joiners-rebuilt-snapshot-convicts-an-old-event")
+	for name, replicas := range map[string]int{"one replica had the event": 1, "two had it alike": 2} {
+		t.Run(name, func(t *testing.T) {
+			past := func(rebuilt bool) (p *play, records [][]object) {
+				p, a, b := newPlay()
+				old, c := []*actor{a, b}[:replicas], p.cast("c")
+				openEmpty(old...)
+				user := &actor{play: p, name: "u", state: map[string][]byte{}, cut: map[string]uint64{}}
+				changed, unchanged := user.make("k+1"), user.make("n+1")
+				for _, replica := range old {
+					replica.botch(changed, "k+10")
+					replica.apply(unchanged)
+				}
+				if rebuilt {
+					c.restores(a, "k=1", "state", false)
+				} else {
+					c.apply(changed, unchanged)
+					beginCapture(c)
+					c.log("restore", "state")
+				}
+				return p, [][]object{a.records, b.records, c.records}
+			}
+			p, records := past(true)
+			_, twin := past(false)
+			Equal(t, "the records of the two pasts", records, twin)
+			answer := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+			if answer.Culprit != nil && answer.Culprit.Replica != "" {
+				t.Fatalf("got %s, want a refusal or a drift on no replica", gist(answer))
+			}
+		})
+	}
+}
