@@ -130,7 +130,7 @@ A model reviewer that wrote none of the code tried 64a1076a against this bar: "a
 | [Whole states that were never compared agree](bugs/whole-states-that-never-match-agree-past-retention.md) | `agree`: right | `requireWholeStatesCompared` in `agree/whole_states.go` | |
 | [No fault on a busy key is named](bugs/hot-key-after-opening-restores-gives-no-culprit.md) | `judge`: right | `sighted` and `follows` in `judge/floats.go`, with `followsRoot` in `hashes.go` for a change that only a hash shows | `finding/rank_since_states.go` has its own test of "after all that the other side has lost", for a split that has expired. |
 
-**Why the guess was wrong.** The page names own hashes only in `judge`'s row, which comes before `finding`'s. The second choice was `gate`, for the `undecided`. `finding`'s comment does say "which splits only echo a drift or a skip", but not that unequal own hashes are such a split, and its row on the page doesn't mention echoes.
+**Why the guess was wrong.** The page names own hashes only in `judge`'s row, which comes before `finding`'s. The second choice was `gate`, for the `undecided`. `finding`'s comment does say "which splits only echo a drift or a skip", but not that unequal own hashes are such a split, and its row on the page doesn't mention echoes. That row has since been given both, and no further trial was held.
 
 ### Lines of `internal/debug`
 
