@@ -497,3 +497,19 @@ func TestAnAlarmKeepsItsPlaceThroughAFailedVisitAndABacklog(t *testing.T) {
 		w.wantSplits(rooms[:2]...)
 	})
 }
+
+func TestOpenBugASplitThatOnlyADoubtShowsIsListedInTimeAmidManyDoubts(t *testing.T) {
+	OpenBug(t, "visits-fall-behind-in-a-long-day")
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		for _, room := range roomNames(10000)[len(rooms):] {
+			w.change(room, func(r *counters) { r.trouble = func() { time.Sleep(time.Second) } }) // as in the long day
+		}
+		w.count(rooms, 2*blockEvery)
+		w.mu.Lock()
+		w.streams.withheld = rooms[0]
+		w.mu.Unlock()
+		w.misapply(rooms[0])
+		w.count(rooms[1:], 3*blockEvery)
+		w.wantSplits(rooms[0])
+	})
+}
