@@ -134,7 +134,7 @@ The node that returned had all its copies after 63 s.
 | Waiting for the sweepers | 48 | 53 | 53 | 8; 72 |
 | Reading back | 70 | 74 | 74 | 12; 88 |
 
-No stage had a tail of more than a second. The node that returned had all its copies after 50 s. The slowest pages, at 16 to 19 s, were again of the busiest room. A question that has used a second of a node's time or 16 MB counts as bulk, which gets 2% of a node that sheds.
+No stage had a tail of more than a second. The node that returned had all its copies after 50 s. The slowest pages, at 16 to 19 s, were again of the busiest room. A question that has used a second of a node's time or 16 MB counted as bulk, which gets 2% of a node that sheds. It now gets 10%: on a simulated clock 3 s of a node's work take 3.2 s, where they took 8.0. The price is that questions' floors come to 35% of a full node, where they were 25%.
 
 ## Twelve nodes at two and a half times the day
 
@@ -168,3 +168,48 @@ No stage had a tail of more than a second. The node that returned had all its co
 | The sweepers' longest lag, s | 46 | 82 | 128 | 164 |
 
 Loading the rooms took half, 90% and all of the senders 20, 21 and 21 s, draining 1.4, 2.5 and 2.9, and reading back 50, 51 and 56. The last to read back had a tenth more records. In the return 24 heads at a time stood in the line for the rolls' locks.
+
+## Thirty minutes, with merging and expiry
+
+83ecfbef, seed 9712, once: the usual load on six nodes and two sweepers, with 12 minutes of retention. **It failed.** Expiry fell behind, and the disks filled in the twentieth minute, just after a node was cut off. So the last two columns show stalled capture, and nothing was read back. None of 12,094 answers was wrong. One of the 14 senders left no figures. The second column is the storm and the eleven minutes after it.
+
+| | Calm | Storm | Node down | Return |
+| --- | --- | --- | --- | --- |
+| Seconds; pages | 450; 993 | 679; 1387 | 122; 218 | 549; 1112 |
+| **A page: typical; slowest 1%,** ms | 286; 4,623 | 561; 10,154 | 2,134; 28,402 | 13,744; 119,896 |
+| A healthy room: the same | 269; 2,187 | 693; 19,927 | 1,959; 22,034 | 5,385; 62,035 |
+| An acknowledgement: the same | 216; 1,984 | 272; 2,176 | 1,856; 360,448 | 344,064; 720,896 |
+| The nodes' µs a record | 23.3 | 28.2 | 23.3 | 23.1 |
+| *A page's mean ms, of all; of the slowest twentieth* | | | | |
+| Its process's start and end | 63; 192 | 67; 174 | 76; 174 | 129; 177 |
+| Connecting | 33; 44 | 41; 48 | 68; 40 | 137; 167 |
+| Waiting for heads | 38; 66 | 106; 240 | 665; 942 | 4,742; 15,938 |
+| ... for the room's recorders to flush | 124; 660 | 196; 486 | 1,172; 4,902 | 5,646; 7,496 |
+| ... for the roll call, or a load | 28; 72 | 48; 226 | 68; 130 | 122; 191 |
+| ... for blocks, checkpoints and marks | 94; 718 | 568; 6,792 | 1,777; 12,340 | 7,032; 36,326 |
+| Computing | 151; 1,265 | 268; 1,826 | 413; 1,833 | 850; 1,910 |
+| *The nodes that are up: % of their cores* | | | | |
+| Computing | 56 | 69 | 68 | 66 |
+| ... for packs; blocks and the index | 13; 18 | 13; 19 | 12; 15 | 10; 11 |
+| ... for the sweeper; the collector | 10; 4 | 11; 8 | 8; 10 | 3; 9 |
+| ... for questions; vouches, openings and repair | 1; 9 | 4; 11 | 7; 14 | 8; 21 |
+| Sending and receiving: the tunnel, and interrupts | 13 | 14 | 15 | 16 |
+| Idle, or waiting for the disk; taken by the host | 25; 7 | 15; 3 | 14; 3 | 12; 3 |
+| % of the time: the log is in an fsync; some task waits for a core | 37; 31 | 41; 34 | 39; 35 | 24; 32 |
+| Most rooms shed, % | 20 | 20 | 33 | 88 |
+| Busy, % of their cores: senders; sweepers | 59; 78 | 64; 83 | 67; 50 | 80; 17 |
+| The sweepers' longest lag, s | 429 | 1,109 | 1,229 | 1,781 |
+
+Even the calm minutes cost 23 µs a record, where the short runs cost 9 to 12, and the sweepers fell a second further behind with each second. So a page had ever more to compute: 151 ms in the mean and 1,265 in the slowest twentieth, against 45 and 188 in the short run.
+
+## What stands in the way
+
+A typical calm page takes three to four times its limit, and the slowest 1% thirteen times or more. With a node down these runs miss the goal of 150 ms by a factor of fifty or more. The nodes take four times their limit in a short run, and ten times in a long one. None is within twice the limit.
+
+| In the way | The measurement | What it would take |
+| --- | --- | --- |
+| **The sweepers don't keep up,** so the busiest rooms have no recent marks, and their pages are the slowest 1%. | Their lag grows by 0.7 to 1 s a second in every run. A page costs about 2 µs of CPU for each record past the last mark, and its nodes must spell them all. The slowest page with a node down was of one of the five busiest rooms in each run of the usual load. | Marks that cost a fraction of a visit, as from the stream's own comparison. Even with them such a page needs marks every few thousand records to meet 150 ms. |
+| **The nodes have no core to spare,** and Go has no priorities. A page makes 8 to 12 calls in a row, and with a node down each needs both of the others. | Some task waits for a core for 30 to 40% of the time. A call that does nothing takes 2 ms in a calm node and about 10 in a full one. A page's heads then take 140 ms, nearly all of it waiting for the roll's lock or for a turn, though that lock is held for under a tenth of the time. | Less work, of which a sixth to a third is for the sweepers, or heads that take no lock. More threads [didn't help](time-to-a-page.md#under-the-whole-days-load). |
+| **The flush** is an acknowledgement and a vouch of three to five recorders, and takes as long as the slowest. | 35 ms as a rule on three calm nodes, 112 at the 95th percentile and 386 at the 99th. | Its tail wasn't traced. The senders' own process, with 28 recorders and the generator in one heap, may be part of it. |
+| **A new process** for each question | It takes 30 ms to start and end on a sender's machine, and 16 to connect, against 9 and 6. | `serve`, which keeps its connections. That wasn't measured. |
+| **The machines** | In each of five runs the host took 2.4 to 5.1 of some node's eight cores for ten seconds. | Each figure here is of one run, and differences under a factor of two say little. |
