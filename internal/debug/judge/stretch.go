@@ -29,6 +29,7 @@ type comparison struct {
 
 	events   []*event
 	byDot    map[history.Dot]*event
+	byStep   [2][]*event // for each of a side's steps; nil for a float
 	keys     map[string]*key
 	trailing []*key               // with floats that no event follows
 	repeated [2]map[string]uint64 // the N of each key's first repeat that waits, once that has been asked
@@ -102,17 +103,20 @@ type stretch struct {
 func compareKeys(x, y *key) int { return strings.Compare(x.name, y.name) }
 
 func newComparison(j *Judge, pair *Pair, sides [2]Side) *comparison {
-	c := &comparison{Judge: j, pair: pair, sides: sides, byDot: map[history.Dot]*event{}, keys: map[string]*key{}, provisional: map[*Split]bool{}}
+	c := &comparison{Judge: j, pair: pair, sides: sides, keys: map[string]*key{}, provisional: map[*Split]bool{}}
+	events := max(len(sides[0].Steps), len(sides[1].Steps))
+	c.events, c.byDot = make([]*event, 0, events), make(map[history.Dot]*event, events)
 	for side := range sides {
-		for _, step := range sides[side].Steps {
-			c.take(side, step)
+		c.byStep[side] = make([]*event, len(sides[side].Steps))
+		for i, step := range sides[side].Steps {
+			c.byStep[side][i] = c.take(side, step)
 		}
 	}
 	return c
 }
 
-func (c *comparison) take(side int, step *Step) {
-	var e *event
+// take returns a step's event, or nil for a float.
+func (c *comparison) take(side int, step *Step) (e *event) {
 	if !step.Floats() {
 		e = c.byDot[step.Dot]
 		if e == nil {
@@ -148,6 +152,7 @@ func (c *comparison) take(side int, step *Step) {
 		slices.SortFunc(e.keys, compareKeys)
 		e.keys = slices.Compact(e.keys)
 	}
+	return e
 }
 
 func (e *event) has(side int) bool { return e.steps[side] != nil || e.lost[side] }
@@ -164,19 +169,19 @@ func (c *comparison) inRange(e *event) bool {
 // tie works out which events each one needs.
 func (c *comparison) tie() {
 	for side, s := range c.sides {
-		for _, step := range c.sides[1-side].Steps {
-			if e := c.byDot[step.Dot]; step.Kind == Applied && e.steps[side] == nil && s.Lost != nil && s.Lost.Has(e.dot) {
+		for i, step := range c.sides[1-side].Steps {
+			if e := c.byStep[1-side][i]; s.Lost != nil && step.Kind == Applied && e.steps[side] == nil && s.Lost.Has(e.dot) {
 				e.lost[side] = true
 				for _, k := range e.keys {
 					k.last[side] = e // all its records follow all that it has lost
 				}
 			}
 		}
-		for _, step := range s.Steps {
+		for i, step := range s.Steps {
 			if step.Kind > Skipped {
 				continue
 			}
-			e := c.byDot[step.Dot]
+			e := c.byStep[side][i]
 			for _, k := range e.keys {
 				if k.last[side] != nil {
 					e.needs = append(e.needs, k.last[side])
@@ -442,8 +447,8 @@ func (k *key) root() *key {
 func (c *comparison) reach() (reach [2]uint64) {
 	for side, s := range c.sides {
 		lastIn, firstOut := s.Matched, ^uint64(0)
-		for _, step := range s.Steps {
-			if step.Kind <= Skipped && c.inRange(c.byDot[step.Dot]) {
+		for i, step := range s.Steps {
+			if step.Kind <= Skipped && c.inRange(c.byStep[side][i]) {
 				lastIn = max(lastIn, step.N)
 			} else if step.Kind == Applied {
 				firstOut = min(firstOut, step.N)

@@ -113,13 +113,23 @@ func (p *Pass) settle() error {
 	if err := p.thin(t); err != nil {
 		return err
 	}
-	for _, l := range p.lanes {
-		l.keep(p.opt.Growing)
+	return p.keepAll()
+}
+
+// keepAll has each lane keep its waiting steps, side by side if many are new.
+func (p *Pass) keepAll() error {
+	width := inTurn
+	if slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.Steps)-l.owned >= parallelEvents }) {
+		width = len(p.lanes)
 	}
+	err := p.each(len(p.lanes), width, (*Pass).replayWorker, func(_ *worker, i int) error {
+		p.lanes[i].keep(p.opt.Growing)
+		return nil
+	})
 	for _, l := range p.lanes {
 		l.release()
 	}
-	return nil
+	return err
 }
 
 func (t *table) release() {

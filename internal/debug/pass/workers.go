@@ -11,7 +11,8 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// The pass uses several cores to read lanes, to replay records and to judge pairs, always through the method each.
+// The pass uses several cores to read lanes, to keep their steps, to replay records and to judge pairs,
+// always through the method each.
 //
 // A task may read the pass and its forest. It writes only to its own lane, pair or share of a result, and to its
 // worker. Once all tasks have ended, merge takes what their workers hold, in the tasks' order. So neither the
