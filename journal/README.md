@@ -176,6 +176,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Collating and jumping](collating-and-jumping.md) | How does a pass cross calm history without decoding it, and what replaced the sieve? |
 | [A week's room, unswept](a-week-unswept.md) | What kept a scan of hundreds of millions of events off its cores, and do its answers equal `--exhaustive`'s? |
 | [Hard rooms](hard-rooms.md) | Why did a rollout, a long partition and large values cost many times their records, and what is left? |
+| [A bound at a partition](a-bound-at-a-partition.md) | Where does the time go when `--until` falls inside a partition or just after one, and what could be spared? |
 | [Recording an immutable reducer](recording-an-immutable-reducer.md) | How are a Redux event's keys found, when it copies a thousand cards to change one? |
 | [What a Node event costs](what-a-node-event-costs.md) | Why did an event cost five times as much at low rates, and what is left? |
 | [Reports that show the cause](reports-that-show-the-cause.md) | Where does a run keep its tags, what do they cost, and how are lists lined up? |

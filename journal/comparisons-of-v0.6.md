@@ -53,7 +53,7 @@ The seeds were 9701 to 9703. No verdict was wrong or needlessly refused, of 200 
 | ... idle so many seconds after the last record | 28, 20, 54 | 120, 114, 116 |
 | Bytes a record a copy | 7.9, 8.0, 7.9 | 10.0, 10.4, 11.8 |
 
-**The nodes take 25 to 35% less CPU, and the sweeper 57 to 73% less. But questions about one big room are slower: by half at the median on a quiet host, and 9 to 20 times at the 99th percentile.** That tail was [there before this release](final-comparisons.md#twenty-million-events-against-the-baseline). At least three questions of each run took over a second. All that were printed had an `--until`, and those that replayed the most fit [a bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md). One replayed under 5,000 events and still took 2 s, which wasn't traced.
+**The nodes take 25 to 35% less CPU, and the sweeper 57 to 73% less. But questions about one big room are slower: by half at the median on a quiet host, and 9 to 20 times at the 99th percentile.** That tail was [there before this release](final-comparisons.md#twenty-million-events-against-the-baseline). At least three questions of each run took over a second. All that were printed had an `--until`, and those that replayed the most fit [a bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md). One replayed under 5,000 events and still took 2 s: its bound lay [just after a partition](a-bound-at-a-partition.md).
 
 The sweeper's 115 s looked like a timer, and that guess was wrong. In a room of 4 million events it was a backlog, a skip's grace, and then the proofs of 51 splits, one after another. The first version keeps no proofs.
 

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** No replica held the range's last cut, so its states are constructed by replay, in both orders. The marks say only that the whole stretch ended equal, which rules out no `order` split in a part of it.
 
-**Fix.** None. The code was read and the script run again, but no fix was written. The sweeper would have to record which events commute.
+**Fix.** None. The code was read and the script run again, but no fix was written. The sweeper would have to record which events commute. [A later trace](../a-bound-at-a-partition.md) took a third to a half off the time, with the same replays, and found that a bound just after a partition can be as slow.
 
 **Test.** `TestOpenBugAnUntilInsideAPartitionTakesFewReplays` in `internal/debug/verdict` shows it. So does the find's script, with the same counts as before.
