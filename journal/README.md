@@ -168,6 +168,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Where a list of members was given](where-a-list-was-given.md) | Which of two lists is the later, and was a replica still a member at some record? |
 | [One owner for who has left, and one for silence](roster-and-silence.md) | Where does a rule about a missing run, or a replica that moved, belong? |
 | [One owner for each fact, and one place that decides](one-owner-for-each-fact.md) | How is the verdict split into packages, what keeps their values read-only, and which rules were merged? |
+| [Late starts, and snapshots that may be copies](late-starts-and-copies.md) | Which rules mended the pinned wrong answers, and how many rooms still get one? |
 | [A benchmark of the whole day](a-benchmark-of-the-whole-day.md) | How does the whole job fit one machine, and how much of it is held? |
 | [Registered runs](registered-runs.md) | How is a room answered while some other server is silent? |
 | [A page with no hashes](a-page-with-no-hashes.md) | How is a page answered beside a silent server, or after a crash, and which waits prove nothing? |

@@ -1,6 +1,6 @@
 # Rare wrong answers in small rooms
 
-**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 60,358 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001, and about 124,000 more from seeds 71000001 to 75000001. Those are cheap, and failed more often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
+**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 60,358 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001, about 124,000 more from seeds 71000001 to 75000001, and [about 280,000](../late-starts-and-copies.md) from 76000001 to 90000001. Those are cheap, and failed more often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
 
 ## Fixed
 
@@ -30,6 +30,25 @@
 | 71000207 | The sweeper said that equal replicas differ, by checks whose difference had been overwritten. | Checks count no longer once the running hashes from them are equal. |
 | 73000108, 73000268 | A loader was named for a skip of its source, which had sent nothing yet or had begun late. | The premises about those two sources cover such a skip too. |
 | 73000147 | A page's second drift lasted, and was only the first one's trace in the running hash. | Its healing is unknown. |
+| 73000490, 74000210, 77001580, 82001276 | A late room agreed over unequal own hashes, since a log never heard of some event that it had. | The backstop's second reading gives each log the events that the agreement takes it to have had (`facts.SupposedStarts`). |
+| 74000316 | A drift that a check showed was cleared by equal running hashes, which miss it. | The sums count as unsure once a key has drifted from an unknown value. |
+| 78000027 | A late room agreed over a skip whose parents all precede the capture. | An event that a log hears of only after it has stated a cut came after that. |
+| 79000160 | A late room agreed over unequal checks, one of which a resync replaced. | There a replaced state hash counts like a replaced own hash. |
+| 77001127 | A loader was named for the skip of a late log that its `from` names. | `noLateLogGaveTheHole` covers any restore that isn't linked by its `from`. |
+| 77000521, 79000635, 79000686 | Of two logs that open with one hole, the order of names chose the culprit. | It is a suspect (`noOtherOpenedWithTheHole`). |
+| 79000488, 79000587 | Two copies of one unrecorded drift outvoted a sound replica. | Logs whose sources are only inferred share a voice. |
+| 82000453 | A repeat of an event from before the logs was called a drift of own hashes. | Late logs' stated hashes count for `recordedStatesWereEqual`. |
+| 79000817 | A page had a drift at a check that only repeated an earlier one. | The search takes no such check for a drift. |
+| 73000236, 65000726, 76000100 | The sweeper listed a drift on no replica, at a snapshot whose source had yet to send its fault. | It first asks that source's recorder. For a source with no log at all, see the judge's mistakes. |
+| 71000056, 71000398, 71000434, 77000002, 77001751, 65000694, 68000026 | `behind` left out events that a lineage has only by its restore, or from before its log. | They count. |
+| 71000111 | A replica seemed to have moved, by a restore whose `from` names another. | Such a restore takes over from nobody else. |
+| 71000177, 65000638, 65000639 | Padding changed a healing, since a snapshot was linked by name to the replica with the other own hash. | The own hash of a check that follows the restore breaks the tie. |
+| 73000123 | Under `--until`, a healing went by how far the pass had read. | A holder whose range reaches the incident comes first. |
+| 75000006 | Past a gap, an overwritten fault lasted by a later one on its key. | There only the culprit's own record shows that it lasts. |
+| 76000262 | A split had healed, since one of two logs that open alike seemed to have moved to the other. | With no list of members it may stay. |
+| 77000918 | A skip had healed, though a snapshot with no `from` fits the middle of its log. | `mayLiveOnInItsLike` asks about any place after the fault. |
+| 82000135 | A repeat had healed by equalling a late log that had begun with it. | Not while that log differs from another on the key. |
+| 78000503, 77000031 | Own hashes, or a page's second drift, lasted though they were an echo. | Their healing is unknown. Both are in `missed`. |
 
 ## The judge's mistakes
 
@@ -40,6 +59,8 @@
 | 65000204 | Compares a late opening with another source by the recorded state only |
 | 62000005 and three more | Doesn't count `behind` where a snapshot has two sources and some lineage had a hole. That check is new. |
 | 68100008 | Takes a migrating restore with no `from`, that goes back over only checks, for a restart. It accepted `agree` for the restart, whose records are the same (`TestTwinRoomsAllowTheSameReport`). |
+| 73000236, 65000726, 76000100 | Accepts an early listing of a drift on no replica, while the snapshot's source has yet to send its fault. A spoiled load leaves the same records (`TestALoadedRepeatIsADriftOnNoReplicaUntilItIsSent`). |
+| 81000009 | Lets an incident stay open past a gap, as it did past expiry. |
 
 ## Incomplete answers
 
@@ -47,10 +68,7 @@ The judge rejects these, though none blames the innocent or falsely heals. `Test
 
 | Seed | How it shows |
 | --- | --- |
-| 65000638, 65000639 | Own hashes show a drift on a replica that then moves. Padding changes its `healed`, its `replica` or `lasting`. |
-| 65000694 | In a late capture, `behind` leaves out a closed replica whose last state another loaded elsewhere. |
-| 65000439, 68000026 | `behind` leaves out a replica with no captured record, or one that lacks an event which only such a replica still holds. |
-| 65000726 | The sweeper lists a drift on no replica, at a snapshot that really differs and whose source has sent nothing yet. The cause is that source's event, but a spoiled load leaves the same records. |
+| 65000439 | `behind` leaves out a replica with no captured record. |
 | 67100016 | A real split is named before a flush, and is only a refusal's lead after it. |
 
 ## Open
@@ -59,10 +77,12 @@ The judge rejects these, though none blames the innocent or falsely heals. `Test
 
 | Seed | How it shows |
 | --- | --- |
-| 73000490, 74000210 | A log that began late never hears of an origin, so its cuts are nobody else's. The room agrees over a drift that only own hashes show. |
-| 74000316 | A log that opens late with a restore is resynced from a drifted peer, just after a check that differs from that one's. The room agrees. |
-| 75000006 | Past expiry, a misapplied event that was overwritten is said to last, by a later one on its key. |
-| 71000111, 71000434, 71000056, 71000398 | In a late capture, `behind` leaves a replica out, or counts one event too few. |
-| 71000177 | Padding changes the healing of a drift in own hashes. |
-| 73000123 | Under `--until`, a drift lasts for the oracle, and its healing is unknown in an unswept query. |
-| 73000236 | The sweeper lists a drift on no replica, at a snapshot whose source has yet to send its repeat. This is 65000726 again. |
+| 90000201 | A drift that only own hashes show spreads by a resync with no `from`, before any other event. The room agrees. By reading, two replicas that drift alike leave the same records. |
+| 90000219 | A page agrees over a healed drift, since the replica's restart with no `from` is linked to its peer. |
+| 82000113 | In a late capture, a replica loads a sound state from before another's log, and is named for a drift from its own. Point 25 of the contract allows that, and point 13 doesn't. |
+| 90000439, 77001023 | A fault from before the capture is called a drift on no replica, at a later resync. |
+| 90000199 | A drift has healed, though the two end unequal: a merge is taken for a spoiled load from the drifted replica. |
+| 79000892, 82000150 | A split has healed, while a replica that is behind or has closed still holds it. |
+| 77001853, 90000009 | A skip lasts, where a restore with no `from` is linked to the wrong side of it. |
+| 78000623 | The sweeper keeps an incident open for a drift that was overwritten. The judge isn't told that the pass has inferred the key to have been absent. |
+| 90000641 | Under `--until`, a real skip is named unswept, and is only a suspect for the oracle. |
