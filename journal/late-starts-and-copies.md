@@ -37,12 +37,12 @@ The rules came from about 215,000 rooms, of seeds 76000001 to 82000001. Each bat
 | Of those, needless refusals | 219 | 215 |
 | Refusals among all reports on the first 16,195 rooms | 14,645 of 74,911 (19.55%) | 14,690 of 74,918 (19.61%) |
 
-So on new seeds the gain is small: an innocent replica for a skip, and two mistakes of `behind`. Each of the eight left is also wrong in the old code's run, by its class. On the 32,000 late rooms from 77000001, which gave rules, twelve wrong answers became two. Many of the campaign's views lose records on purpose, which is why a fifth of its reports are refusals.
+So on new seeds the gain is small: an innocent replica for a skip, and two mistakes of `behind`. Each of the eight left is also wrong in the old code's run, by its class. On the 32,000 late rooms from 77000001, which gave rules, two of twelve wrong answers are left, going by their specimens. Many of the campaign's views lose records on purpose, which is why a fifth of its reports are refusals.
 
 `sameanswers` compared about 7,500 answers before each of three landings. Beside the pinned rooms that were mended, four changed:
 
-- A restore's claim of late parents now counts in one early listing's lag, and an event from before a log in one report's `behind`.
-- One suspect's healing became unknown, by a twin.
+- A restore's claim of late parents now counts in one listing's lag, and an event from before a log in one report's `behind`.
+- One suspect's healing became unknown. By reading, that is the rule for twins.
 - One listing no longer says that two replicas differ: its skip is now in doubt, and no later record shows the difference. A check on each would.
 
 ```sh

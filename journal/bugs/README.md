@@ -11,6 +11,7 @@
 - [A dispute behind a dispute is only suspected (open)](dispute-behind-a-dispute-is-only-suspected.md)
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
+- [Expiry falls behind a short retention (open)](expiry-falls-behind-a-short-retention.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
 - [A joiner's rebuilt snapshot convicts an old event (open)](joiners-rebuilt-snapshot-convicts-an-old-event.md)
 - [A killed `record` costs its rooms the registry (open)](killed-record-costs-its-rooms-the-registry.md)
@@ -37,6 +38,7 @@
 - [A stretch that outlasts retention is swept again at each expiry](stretch-that-outlasts-retention-is-swept-again.md)
 - [An `--until` inside a partition replays all of it](until-inside-a-partition-replays-it-all.md)
 - [A Date that is never read gets an order split refused](unused-date-refuses-an-order-split.md)
+- [Visits fall behind in a long day (open)](visits-fall-behind-in-a-long-day.md)
 
 ## Limits
 
