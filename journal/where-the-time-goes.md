@@ -202,14 +202,56 @@ Loading the rooms took half, 90% and all of the senders 20, 21 and 21 s, drainin
 
 Even the calm minutes cost 23 µs a record, where the short runs cost 9 to 12, and the sweepers fell a second further behind with each second. So a page had ever more to compute: 151 ms in the mean and 1,265 in the slowest twentieth, against 45 and 188 in the short run.
 
+## Six nodes beside a room of 400 million events
+
+52f77e78, seed 9711, 300 s, once: the usual load on six nodes and four sweepers, with two pages a second. It has all the changes above, and is **the first here in which no room was shed with a node down.** Nothing was lost of 422 million records, and none of 5,701 answers was wrong. The last column is after all copies were whole.
+
+| | Calm | Storm | Node down | Return | Afterwards |
+| --- | --- | --- | --- | --- | --- |
+| Seconds; pages | 75; 357 | 76; 343 | 78; 405 | 31; 117 | 40; 186 |
+| **A page: typical; slowest 1%,** ms | 134; 1,156 | 167; 866 | 258; 2,784 | 283; 14,313 | 229; 3,676 |
+| A healthy room: the same | 116; 542 | 165; 506 | 701; 1,602 | 244; 1,072 | 252; 1,385 |
+| An acknowledgement: the same | 168; 864 | 184; 704 | 200; 864 | 208; 1,664 | 200; 1,792 |
+| The nodes' µs a record | 13.0 | 18.4 | 17.6 | 23.1 | 23.6 |
+| *A page's mean ms, of all; of the slowest twentieth* | | | | | |
+| Its process's start and end | 41; 107 | 41; 75 | 40; 78 | 58; 213 | 46; 160 |
+| Connecting | 19; 25 | 22; 27 | 28; 34 | 28; 34 | 28; 47 |
+| Waiting for heads | 12; 16 | 21; 31 | 50; 80 | 35; 35 | 28; 38 |
+| ... for the room's recorders to flush | 39; 187 | 53; 310 | 71; 435 | 102; 448 | 119; 1,236 |
+| ... for the roll call, or a load | 9; 10 | 17; 71 | 138; 460 | 30; 81 | 24; 28 |
+| ... for blocks, checkpoints and marks | 32; 325 | 28; 70 | 52; 190 | 238; 3,935 | 42; 99 |
+| Computing | 64; 725 | 46; 254 | 55; 416 | 209; 3,036 | 54; 148 |
+| *The nodes that are up: % of their cores* | | | | | |
+| Computing | 34 | 49 | 56 | 63 | 63 |
+| ... for packs; blocks and the index | 11; 5 | 11; 7 | 12; 7 | 11; 8 | 11; 8 |
+| ... for the sweeper; the collector | 9; 1 | 20; 2 | 24; 3 | 24; 4 | 25; 4 |
+| ... for questions; vouches, openings and repair | 1; 4 | 1; 5 | 1; 7 | 2; 11 | 3; 10 |
+| Sending and receiving: the tunnel, and interrupts | 14 | 14 | 14 | 15 | 14 |
+| Idle, or waiting for the disk; taken by the host | 48; 6 | 33; 6 | 28; 3 | 22; 1 | 21; 2 |
+| % of the time: the log is in an fsync; some task waits for a core | 24; 20 | 31; 30 | 31; 32 | 32; 34 | 32; 33 |
+| Most rooms shed, % | 0 | 0 | 0 | 0 | 0 |
+| Busy, % of their cores: senders; sweepers | 54; 28 | 57; 53 | 58; 55 | 63; 69 | 61; 71 |
+| The sweepers' longest lag, s | 62 | 69 | 144 | 120 | 160 |
+
+| The senders' stages, s | Half were done | 90% | The last | Up to 90%: senders; nodes busy, % |
+| --- | --- | --- | --- | --- |
+| Loading the rooms | 8.9 | 9.6 | 10.1 | 31; 51 |
+| Draining | 0.3 | 0.4 | 0.5 | 33; 74 |
+| Reading back | 37 | 41 | 42 | 31; 86 |
+
+No stage had a tail of over a second. The node that returned had all its copies after 31 s.
+
+With the node down, the typical page took 229 ms with two hashes, 190 under `--live` and 702 bare. **The bare ones and `agree` still gave the silent node its half second,** as they must beside a recorder with no registry, and the big room's have none. In the second run, where all had one, the typical healthy room's roll call took 114 ms. The slowest page of each of the first four phases was of one of the 22 busiest rooms. The nodes spent a quarter of their cores on the sweepers, which is over twice what the packs took.
+
 ## What stands in the way
 
-A typical calm page takes three to four times its limit, and the slowest 1% thirteen times or more. With a node down these runs miss the goal of 150 ms by a factor of fifty or more. The nodes take four times their limit in a short run, and ten times in a long one. None is within twice the limit.
+A typical calm page takes three to four times its limit, and the slowest 1% thirteen times or more. With a node down the best of these runs has a p99 of 2.8 s, where the goal is 150 ms. Three nodes take four times their limit in a short run, and six take six to twelve times it. None is within twice the limit.
 
 | In the way | The measurement | What it would take |
 | --- | --- | --- |
-| **The sweepers don't keep up,** so the busiest rooms have no recent marks, and their pages are the slowest 1%. | Their lag grows by 0.7 to 1 s a second in every run. A page costs about 2 µs of CPU for each record past the last mark, and its nodes must spell them all. The slowest page with a node down was of one of the five busiest rooms in each run of the usual load. | Marks that cost a fraction of a visit, as from the stream's own comparison. Even with them such a page needs marks every few thousand records to meet 150 ms. |
-| **The nodes have no core to spare,** and Go has no priorities. A page makes 8 to 12 calls in a row, and with a node down each needs both of the others. | Some task waits for a core for 30 to 40% of the time. A call that does nothing takes 2 ms in a calm node and about 10 in a full one. A page's heads then take 140 ms, nearly all of it waiting for the roll's lock or for a turn, though that lock is held for under a tenth of the time. | Less work, of which a sixth to a third is for the sweepers, or heads that take no lock. More threads [didn't help](time-to-a-page.md#under-the-whole-days-load). |
+| **The sweepers don't keep up,** so the busiest rooms have no recent marks, and their pages are the slowest 1%. | Their lag grows by 0.7 to 1 s a second with two of them, and by half of that with four. A page costs about 2 µs of CPU for each record past the last mark, and its nodes must spell them all. The slowest page with a node down was of one of the 22 busiest rooms in each run of the usual load. | Marks that cost a fraction of a visit, as from the stream's own comparison. Even with them such a page needs marks every few thousand records to meet 150 ms. |
+| **The nodes have no core to spare,** and Go has no priorities. A page makes 8 to 12 calls in a row, and with a node down each needs both of the others. | Some task waits for a core for 30 to 40% of the time. A call that does nothing takes 2 ms in a calm node and about 10 in a full one. A page's heads then take 140 ms, nearly all of it waiting for the roll's lock or for a turn, though that lock is held for under a tenth of the time. | Less work, of which a sixth to two fifths is for the sweepers, or heads that take no lock. More threads [didn't help](time-to-a-page.md#under-the-whole-days-load). |
 | **The flush** is an acknowledgement and a vouch of three to five recorders, and takes as long as the slowest. | 35 ms as a rule on three calm nodes, 112 at the 95th percentile and 386 at the 99th. | Its tail wasn't traced. The senders' own process, with 28 recorders and the generator in one heap, may be part of it. |
+| **A silent node,** beside any recorder with no registry | Half a second for each bare page and each `agree` | Only that node may know such a recorder, so a shorter wait could change an answer. |
 | **A new process** for each question | It takes 30 ms to start and end on a sender's machine, and 16 to connect, against 9 and 6. | `serve`, which keeps its connections. That wasn't measured. |
 | **The machines** | In each of five runs the host took 2.4 to 5.1 of some node's eight cores for ten seconds. | Each figure here is of one run, and differences under a factor of two say little. |
