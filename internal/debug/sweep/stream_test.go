@@ -513,3 +513,26 @@ func TestOpenBugASplitThatOnlyADoubtShowsIsListedInTimeAmidManyDoubts(t *testing
 		w.wantSplits(rooms[0])
 	})
 }
+
+func TestARoomWithALogThatNeverCatchesUpIsComparedAllButBriefly(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.mu.Lock()
+		w.streams.stuck = rooms[0]
+		w.mu.Unlock()
+		var blocks, most int // in a row with no watch
+		for range 8 * watchStuck / blockEvery {
+			w.count(rooms[:12], blockEvery)
+			for s := range w.room(rooms[0]).visits {
+				s.mu.Lock()
+				if blocks++; s.rooms[rooms[0]].watch != nil {
+					blocks = 0
+				}
+				s.mu.Unlock()
+			}
+			most = max(most, blocks)
+		}
+		if most < 1 || most > 2 {
+			t.Errorf("it had no watch for %d blocks in a row", most)
+		}
+	})
+}

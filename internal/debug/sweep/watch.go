@@ -174,7 +174,7 @@ func (s *Sweeper) doubt(r *room, l *lane, why string, now time.Time) {
 // endWatch leaves a room to visits, until it is seeded again. It needs s.mu.
 func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 	wasWatched, l := !r.unwatched, &s.quiet
-	if wasWatched && r.watch != nil && now.Sub(r.watch.began) > watchPaysAfter {
+	if r.watch != nil && now.Sub(r.watch.began) > watchPaysAfter {
 		r.alarms = 0
 	}
 	s.watchBytes -= r.watchBytes
