@@ -28,6 +28,7 @@ A lost server leaves a silent log in each of its rooms. The pass kept all later 
 | A lane with no live writer ends once the others have 16 more events. | At scale 0.03 for four minutes: waiting steps from 670 to 165, the last quarter's cores from 1.05 to 0.61, and memory from 2.0 GB to 1.4. Visits pass 24% more records, since more guesses are wrong, so the nodes gain nothing. |
 | A visit keeps its first blocks, and its small reads take turns. | At 0.03 for 80 s: the nodes' reads, follows and checkpoints from 3.6 CPU-s to 2.2. Before, visits fetched 4.5 records for each that they passed, a third of them for restores. |
 | A room is seeded again at its next block, its wait no longer doubles for ever, and an own hash in a warm-up is no doubt. | Quiet visits from 10,034 to 8,985, and alarmed ones from 1,079 to 1,229. No change in CPU. |
+| A watch that has lasted a minute ends that wait too if it never got past its warm-up. | In a test, the longest time with no watch fell from 12 blocks to 2 or fewer. It matters only where visits are behind. |
 | A look back lists its blocks in one walk of the index. | None in four minutes. In the eighth, with the other changes, its seeks fell from 14% of the nodes' reads to 9%. On separate machines they had been 29%. |
 | A visit doesn't try to follow logs that have had a check or a restore. | Not measured |
 | A room with 65,536 unmarked records gets half of one worker at any load. | Only in a test. No local run is that far behind, and on full nodes one worker is too few: see below. |
@@ -52,6 +53,7 @@ They already divided the stream, the watches and the visits. But each read, kept
 | --- | --- |
 | Listed rooms' visits are the cost. | They took 7% of a profile. Healthy rooms that a sick server had held took 64%. |
 | A visit should share a block's decoded records too. | Decoding fell from 5.5% to 3.6%, and the whole didn't move. Dropped. |
+| Fewer visits at once on full cores would finish more. | Run side by side, on two cores each, neither sweeper was full, and nothing changed. Dropped, and still worth a try on full ones. |
 | The nodes' seeks are a long day's cost everywhere. | Here the index is in memory, and they are cheap. |
 
 [Marks still outlive their records](bugs/marks-outlive-their-records.md), and [a bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md) is still replayed. Each needs something new in the marks, whose format is frozen. Neither was tried again.
@@ -59,6 +61,8 @@ They already divided the stream, the watches and the visits. But each read, kept
 ## What stands in the way
 
 **The long day at full size [doesn't hold](bugs/visits-fall-behind-in-a-long-day.md).** At 83ecfbef, which has only the changes to lanes, marks and feeds, two sweepers of eight cores were full after four minutes. They were 988 s behind after 17. The collector took 44%, decoding 18%, ending lanes 11% and the stream 7%. Of 7.5 GB, 2.2 were waiting steps and 2.6 decoded blocks. The busiest rooms got 79 visits for their marks, and 701 waited. A retention of 12 minutes made every room's marks due each 90 s, which a week's doesn't.
+
+With all but the last change to seeds, and four sweepers of eight cores, a day of five minutes listed every split, at a p99 of 12 to 22 s by phase. But their cores rose from 8 to 21, their lag to 160 s, and the nodes' work for them from 4 cores to 12. What waited longest were listed rooms and marks. Each sweeper made about 125 visits a second to rooms in doubt, for about 40 referrals, since a room is visited at each turn until its watch vouches again. A visit cost the nodes about 16 ms of reads: encoding 37%, spelling 29% and looking back 24%. **No number of cores is known to keep up.**
 
 | Target | Now | Profile | In the way |
 | --- | --- | --- | --- |

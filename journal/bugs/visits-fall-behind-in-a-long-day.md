@@ -6,6 +6,6 @@
 
 **Cause.** A lost server sends each of its rooms to several visits, and the first goes through all that has no marks. That came to about 100 ms of CPU, for about 100 referrals a second. [The profiles are here](../the-sweepers-long-day.md#what-stands-in-the-way).
 
-**Why it is open.** Several causes were mended after that run, and none is expected to close the gap. The stream would have to compare across a gap and an old snapshot, or a pass land in calm history without reading it.
+**Why it is open.** Several causes were mended after that run, and with twice the cores the lag still grew. The stream would have to compare across a gap and an old snapshot, or a pass land in calm history without reading it.
 
 **Test.** `TestOpenBugASplitThatOnlyADoubtShowsIsListedInTimeAmidManyDoubts`, expected to fail.
