@@ -243,15 +243,87 @@ No stage had a tail of over a second. The node that returned had all its copies 
 
 With the node down, the typical page took 229 ms with two hashes, 190 under `--live` and 702 bare. **The bare ones and `agree` still gave the silent node its half second,** as they must beside a recorder with no registry, and the big room's have none. In the second run, where all had one, the typical healthy room's roll call took 114 ms. The slowest page of each of the first four phases was of one of the 22 busiest rooms. The nodes spent a quarter of their cores on the sweepers, which is over twice what the packs took.
 
+## Twelve nodes again, on the last code
+
+49ccfca6, seed 9714, 160 s, once: the same sizes and fault as [the earlier run of twelve](#twelve-nodes-at-two-and-a-half-times-the-day), on other machines. Nothing was lost of 598 million records, none of 6,118 answers was wrong, and no room was shed. **With the zone down a typical page went from 1,120 ms to 262, and its p99 from 7,067 to 2,451.** In the return they went from 2,821 and 12,329 to 328 and 2,928, and a page's heads from 2,413 ms to 57. That is all the changes together, and the earlier run had a far slower node.
+
+| | Calm | Storm | Zone down | Return |
+| --- | --- | --- | --- | --- |
+| Seconds; pages | 40; 96 | 38; 105 | 44; 129 | 38; 81 |
+| **A page: typical; slowest 1%,** ms | 230; 1,447 | 213; 2,465 | 262; 2,451 | 328; 2,928 |
+| A healthy room: the same | 185; 774 | 181; 2,073 | 224; 983 | 410; 3,393 |
+| An acknowledgement: the same | 224; 1,216 | 232; 1,280 | 248; 1,280 | 272; 1,792 |
+| The nodes' µs a record | 12.2 | 13.8 | 10.4 | 17.3 |
+| *A page's mean ms, of all; of the slowest twentieth* | | | | |
+| Its process's start and end | 80; 197 | 80; 210 | 80; 424 | 86; 188 |
+| Connecting | 30; 30 | 28; 37 | 30; 44 | 36; 53 |
+| Waiting for heads | 19; 25 | 19; 49 | 36; 32 | 57; 42 |
+| ... for the room's recorders to flush | 131; 865 | 120; 1,159 | 98; 628 | 153; 1,106 |
+| ... for the roll call, or a load | 6; 9 | 7; 26 | 30; 35 | 40; 8 |
+| ... for blocks, checkpoints and marks | 26; 26 | 21; 68 | 63; 622 | 41; 80 |
+| Computing | 43; 16 | 38; 151 | 48; 282 | 64; 328 |
+| *The nodes that are up: % of their cores* | | | | |
+| Computing | 40 | 45 | 51 | 58 |
+| ... for packs; blocks and the index | 15; 7 | 15; 8 | 14; 8 | 16; 9 |
+| ... for the sweeper; the collector | 8; 1 | 12; 2 | 17; 2 | 12; 3 |
+| ... for questions; vouches, openings and repair | 0; 6 | 0; 6 | 0; 6 | 0; 14 |
+| Sending and receiving: the tunnel, and interrupts | 18 | 18 | 18 | 18 |
+| Idle, or waiting for the disk; taken by the host | 36; 9 | 33; 5 | 30; 3 | 21; 3 |
+| % of the time: the log is in an fsync; some task waits for a core | 34; 31 | 32; 33 | 31; 34 | 38; 39 |
+| Most rooms shed, % | 0 | 0 | 0 | 0 |
+| Busy, % of their cores: senders; sweepers | 62; 48 | 64; 77 | 60; 72 | 70; 73 |
+| The sweepers' longest lag, s | 28 | 40 | 78 | 114 |
+
+| The senders' stages, s | Half were done | 90% | The last | Up to 90%: senders; nodes busy, % |
+| --- | --- | --- | --- | --- |
+| Loading the rooms | 14.5 | 14.7 | 14.8 | 30; 58 |
+| Draining | 0.5 | 1.1 | 2.1 | 35; 70 |
+| Reading back | 32.5 | 33.0 | 33.5 | 34; 85 |
+
+No stage had a tail of over a second, and all copies were whole 41 s after the return. The bottleneck has moved: **the flush is now the largest part of the slowest pages in every phase.**
+
+## Thirty minutes with no expiry
+
+f824ec3f, seed 9713, once: the usual load on twelve nodes of six cores, with four sweepers. A node was cut off and returned, and later one was replaced by an empty one. Nothing was lost of 2,304 million records, and none of 13,037 answers was wrong. Four questions got an error or no answer in time.
+
+| | Calm | Storm | Node down | Return | Whole | Node lost | Refill | Whole |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds; pages | 450; 1056 | 443; 939 | 182; 371 | 115; 243 | 31; 81 | 56; 96 | 380; 792 | 144; 297 |
+| **A page: typical; slowest 1%,** ms | 210; 3,963 | 459; 37,761 | 630; 5,438 | 557; 5,027 | 486; 4,855 | 574; 16,433 | 565; 10,746 | 541; 8,455 |
+| A healthy room: the same | 207; 2,344 | 503; 4,225 | 808; 8,077 | 653; 5,508 | 565; 25,480 | 726; 6,064 | 1,076; 8,772 | 1,009; 6,323 |
+| An acknowledgement: the same | 184; 3,072 | 232; 3,328 | 256; 3,968 | 224; 2,944 | 200; 1,792 | 224; 3,072 | 232; 6,656 | 216; 5,120 |
+| The nodes' µs a record | 21.3 | 29.8 | 29.0 | 31.8 | 29.8 | 30.0 | 33.1 | 32.1 |
+| *A page's mean ms, of all; of the slowest twentieth* | | | | | | | | |
+| Its process's start and end | 68; 229 | 84; 260 | 84; 186 | 68; 194 | 66; 148 | 91; 386 | 84; 281 | 101; 318 |
+| Connecting | 31; 76 | 41; 58 | 49; 93 | 35; 52 | 30; 27 | 36; 45 | 42; 46 | 32; 49 |
+| Waiting for heads | 30; 99 | 50; 81 | 127; 621 | 67; 66 | 32; 41 | 54; 29 | 92; 102 | 44; 55 |
+| ... for the room's recorders to flush | 203; 2,236 | 281; 1,680 | 283; 1,382 | 187; 393 | 196; 1,175 | 240; 1,100 | 279; 1,747 | 408; 4,638 |
+| ... for the roll call, or a load | 32; 215 | 30; 54 | 43; 235 | 33; 58 | 17; 22 | 24; 14 | 30; 28 | 25; 45 |
+| ... for blocks, checkpoints and marks | 50; 242 | 435; 6,414 | 190; 927 | 223; 1,294 | 132; 593 | 396; 5,095 | 318; 2,832 | 217; 469 |
+| Computing | 81; 366 | 283; 3,035 | 212; 1,167 | 349; 2,288 | 288; 1,334 | 395; 3,413 | 354; 2,809 | 346; 784 |
+| *The nodes that are up: % of their cores* | | | | | | | | |
+| Computing | 37 | 52 | 55 | 56 | 51 | 57 | 58 | 56 |
+| ... for packs; blocks and the index | 9; 4 | 10; 6 | 10; 6 | 10; 6 | 9; 5 | 9; 5 | 9; 5 | 9; 5 |
+| ... for the sweeper; the collector | 12; 1 | 16; 3 | 18; 3 | 17; 3 | 16; 3 | 19; 3 | 17; 4 | 18; 4 |
+| ... for questions; vouches, openings and repair | 0; 6 | 3; 12 | 2; 13 | 2; 15 | 2; 13 | 2; 14 | 2; 17 | 2; 14 |
+| Sending and receiving: the tunnel, and interrupts | 16 | 17 | 17 | 17 | 16 | 17 | 17 | 17 |
+| Idle, or waiting for the disk; taken by the host | 41; 8 | 25; 7 | 22; 7 | 24; 4 | 31; 3 | 24; 3 | 23; 3 | 26; 3 |
+| % of the time: the log is in an fsync; some task waits for a core | 26; 27 | 35; 38 | 36; 40 | 33; 37 | 28; 33 | 30; 37 | 34; 37 | 30; 36 |
+| Most rooms shed, % | 20 | 20 | 20 | 11 | 0 | 0 | 20 | 0 |
+| Busy, % of their cores: senders; sweepers | 61; 65 | 68; 93 | 69; 94 | 68; 92 | 67; 78 | 70; 95 | 69; 95 | 70; 95 |
+| The sweepers' longest lag, s | 137 | 550 | 729 | 847 | 878 | 934 | 1,312 | 1,453 |
+
+Loading the rooms took half, 90% and all of the senders 10.9, 11.0 and 11.1 s, draining 0.5, 1.1 and 1.3, and reading back 172, 190 and 194. Why the last to read back was last wasn't found: it had no more records. All copies were whole 114 s after the return, and 380 s after the empty node's start. The sweepers' cores were full for most of it, and they ended 24 minutes behind.
+
 ## What stands in the way
 
-A typical calm page takes three to four times its limit, and the slowest 1% thirteen times or more. With a node down the best of these runs has a p99 of 2.8 s, where the goal is 150 ms. Three nodes take four times their limit in a short run, and six take six to twelve times it. None is within twice the limit.
+A typical calm page takes three to eight times its limit, and the slowest 1% thirteen times or more. With a node down the best of these runs has a p99 of 2.5 s, where the goal is 150 ms. Three nodes take four times their limit in a short run, and more nodes take five to fourteen times it. None is within twice the limit.
 
 | In the way | The measurement | What it would take |
 | --- | --- | --- |
-| **The sweepers don't keep up,** so the busiest rooms have no recent marks, and their pages are the slowest 1%. | Their lag grows by 0.7 to 1 s a second with two of them, and by half of that with four. A page costs about 2 µs of CPU for each record past the last mark, and its nodes must spell them all. The slowest page with a node down was of one of the 22 busiest rooms in each run of the usual load. | Marks that cost a fraction of a visit, as from the stream's own comparison. Even with them such a page needs marks every few thousand records to meet 150 ms. |
+| **The sweepers don't keep up,** so the busiest rooms have no recent marks, and their pages are the slowest 1%. | Their lag grows by 0.7 to 1 s a second with two of them, and by 0.5 to 0.8 with four. A page costs about 2 µs of CPU for each record past the last mark, and its nodes must spell them all. Of six runs, five had their slowest page with a node or a zone down in one of the 22 busiest rooms. | Marks that cost a fraction of a visit, as from the stream's own comparison. Even with them such a page needs marks every few thousand records to meet 150 ms. |
 | **The nodes have no core to spare,** and Go has no priorities. A page makes 8 to 12 calls in a row, and with a node down each needs both of the others. | Some task waits for a core for 30 to 40% of the time. A call that does nothing takes 2 ms in a calm node and about 10 in a full one. A page's heads then take 140 ms, nearly all of it waiting for the roll's lock or for a turn, though that lock is held for under a tenth of the time. | Less work, of which a sixth to two fifths is for the sweepers, or heads that take no lock. More threads [didn't help](time-to-a-page.md#under-the-whole-days-load). |
-| **The flush** is an acknowledgement and a vouch of three to five recorders, and takes as long as the slowest. | 35 ms as a rule on three calm nodes, 112 at the 95th percentile and 386 at the 99th. | Its tail wasn't traced. The senders' own process, with 28 recorders and the generator in one heap, may be part of it. |
+| **The flush** is an acknowledgement and a vouch of three to five recorders, and takes as long as the slowest. | 35 ms as a rule on three calm nodes, 112 at the 95th percentile and 386 at the 99th. On twelve it is 0.6 to 1.2 s of the slowest twentieth of pages. | Its tail wasn't traced. The senders' own process, with 28 recorders and the generator in one heap, may be part of it. |
 | **A silent node,** beside any recorder with no registry | Half a second for each bare page and each `agree` | Only that node may know such a recorder, so a shorter wait could change an answer. |
 | **A new process** for each question | It takes 30 ms to start and end on a sender's machine, and 16 to connect, against 9 and 6. | `serve`, which keeps its connections. That wasn't measured. |
 | **The machines** | In each of five runs the host took 2.4 to 5.1 of some node's eight cores for ten seconds. | Each figure here is of one run, and differences under a factor of two say little. |
