@@ -8,17 +8,23 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"example.com/splitpoint/internal/base/bulk"
 )
 
-// Memory returns how much memory the process may use: its container's or else the machine's, or GOMEMLIMIT if that is less.
+// Memory returns how much memory the process may use: its container's or else the machine's,
+// or its limit on data (`ulimit -d`) or GOMEMLIMIT if that is less.
 func Memory() int64 {
 	const unknown = 8 << 30
 	bytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero if it isn't known
-	allowed := int64(min(cmp.Or(bytes, unknown), math.MaxInt64))
+	bytes = cmp.Or(bytes, unknown)
+	if data := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_DATA, data) == nil {
+		bytes = min(bytes, data.Cur)
+	}
+	allowed := int64(min(bytes, math.MaxInt64))
 	if os.Getenv("GOMEMLIMIT") != "" {
 		allowed = min(allowed, debug.SetMemoryLimit(-1))
 	}
