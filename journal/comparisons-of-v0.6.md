@@ -2,6 +2,33 @@
 
 Each section had a fresh virtual machine of 32 cores (AMD EPYC) that ran nothing else, so compare only within one. The two sides ran in turn, and every run is here.
 
+## The last day
+
+`splitpoint-lab bench day --seed SEED`, with 9731 to 9733. a26a5d86 is the code before [the runs on separate machines](the-day-on-separate-machines.md), and 49ccfca6 has what they led to. The host took 0.6 cores in the first run of the former, and 0.14 at most otherwise. All six held, with no log lost and no wrong answer, of 13,574 and 13,571.
+
+| | a26a5d86 | 49ccfca6 |
+| --- | --- | --- |
+| Pages right, in each form | All 161 | All 166 |
+| Healthy rooms that agree | 193 of 195 | 195 of 196 |
+| A page's p99, ms: calm | 263, 330, 93 | 510, 170, 87 |
+| ... storm | 136, 331, 807 | **1,871**, 472, 543 |
+| ... a node down | 229, 339, 332 | 168, 208, **1,069** |
+| ... its return | 810, 744, 846 | 380, 188, 423 |
+| `agree`'s p99, ms | 866, 652, 1,095 | 273, 257, 253 |
+| Acknowledgements' p99 in the worst quarter, ms | 2,002, 556, 1,675 | 783, 456, 580 |
+| ... the longest | 5,220, 1,876, 3,690 | 1,911, 1,711, 1,639 |
+| Splits listed; p99, s | All 4,893; 27, 18, 32 | 5,037 of 5,038; 14, 12, 17 |
+| Nodes' µs a record | 6.67, 6.29, 6.59 | 5.93, 5.81, 5.90 |
+| Busiest node, % | 92, 92, 93 | 88, 91, 91 |
+| Largest node, GB | 2.2, 2.2, 2.3 | **3.4, 3.5, 3.6** |
+| The sweeper: µs a record | 4.3, 4.0, 4.1 | 4.4, 4.4, 4.4 |
+| ... its lag, s | 70, 79, 85 | 74, 74, 71 |
+| ... its memory, GB | 5.1, 5.2, 5.0 | **9.6, 10.5, 11.7** |
+
+The page of 1,069 ms waited for a skip; without such waits that run's worst was 423 ms. The one of 1,871 ms, the unlisted split and the rooms that didn't agree weren't traced.
+
+Half of the nodes' gain is Go's runtime, which fell from 0.9 cores to 0.45 with the larger heap. The sweeper's larger heap shows no gain in so short a day. It is meant for [a long one](the-sweepers-long-day.md), where the collector took 44% of its CPU. The larger heap also killed a node at its start under a `ulimit -d` of 3 GB, so both now keep to that limit.
+
 ## Against v0.5
 
 ```sh
