@@ -420,7 +420,7 @@ The rewritten fixture of merged files, `FuzzDecodeLabel` and the steps of `bench
 
 ## At level 3
 
-A model that wrote none of the product made these, on four cores of a machine whose load average was 40 to 90.
+A model that wrote none of the product made these, on four cores of a machine whose load average was mostly 40 to 90.
 
 ### What is promised, and what holds it
 
@@ -442,7 +442,7 @@ The packages' tests alone hold `expect`, tags, narrowed headlines, reducers with
 
 ### The runs
 
-The loads were chosen before the first run, and no seed or limit was changed. `bench load` had `--small --replicas 3,4,5 --rate 20000 --rooms 1000 --senders 12 --workers 2`, and `each-fault` 360 s. `deploys` had `--rooms 1000 --servers 12 --rate 2000 --pages 60 --healthy 60 --seed 4401`, and `overload` had `--rooms 1000 --servers 100 --rate 4000 --pages 30 --healthy 30 --seed 4402 --forms hashes`. The probe adds 4,000 lines a second. Disks were in memory. The runs on 6bfcd213 had the earlier probe.
+The loads were chosen before the first run, and no seed or limit was changed. `bench load` had `--small --replicas 3,4,5 --rate 20000 --rooms 1000 --senders 12 --workers 2`, and `each-fault` 360 s. `deploys` had `--rooms 1000 --servers 12 --rate 2000 --pages 60 --healthy 60 --seed 4401`, and `overload` had `--rooms 1000 --servers 100 --rate 4000 --pages 30 --healthy 30 --seed 4402 --forms hashes`. The probe adds 4,000 lines a second. Disks were in memory. The runs on 6bfcd213 had the earlier probe. To save time, each of the last four began while the one before it was being read back. `rot` and `overload` weren't repeated on 49ccfca6.
 
 | Commit | Schedule | Lines | Verdicts | Reads | The load's records read back | Broken |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -459,10 +459,22 @@ The loads were chosen before the first run, and no seed or limit was changed. `b
 | ca39c29b | `registry` | 665,719 | 1,459 | 2,836 | 3.5 million | **20 needless refusals, 3 late listings** |
 | ca39c29b | `expiry` | 399,260 | 1,248 | 2,183 | 4.7 million | 0 |
 | ca39c29b | `upgrade` | 783,496 | 1,963 | 3,838 | 4.1 million | 0 |
+| ca39c29b | `deploys` | 626,466 | 1,259 | 2,570 | 0.6 million | 0, with no fix aimed at its failure |
+| 49ccfca6 | `registry`, beside CI | 664,585 | 1,229 | 2,660 | 3.5 million | **59 needless refusals, 7 late listings** |
+| 49ccfca6 | `upgrade`, beside CI | 782,316 | 2,029 | 3,859 | 4.1 million | 0 |
+| 49ccfca6 | `expiry`, beside CI | 388,298 | 1,059 | 1,982 | 4.1 million | 0 |
+| 49ccfca6 | `each-fault`, beside CI | 1,540,171 | 2,174 | 5,399 | 7.3 million | **1 late listing** |
+| 49ccfca6 | `registry`, once more | 530,155 | 830 | 1,931 | 3.5 million | **11 needless refusals, 2 late listings** |
+| 49ccfca6 | `power` | 811,107 | 1,665 | 3,469 | 4.5 million | **1 refusal with no range** |
+| 49ccfca6 | `zones` | 808,002 | 1,493 | 3,206 | 4.5 million | 0 |
+| 49ccfca6 | `deploys` | 566,675 | 829 | 1,979 | 0.5 million | **2: no answer for a whole history, 3: split listed late or never** |
 
 - **`deploys`.** A skip was listed after 33 s, of which 10 are its grace. The cores were 99% busy, partly with builds. [That is a known bug](bugs/skips-are-listed-late-through-deploys.md).
-- **`registry`.** All of the product's failures are in rooms whose `record` was killed and continued: [a new bug](bugs/killed-record-costs-its-rooms-the-registry.md). The schedule fails until that is mended.
-- **The probe's own 27.** Its first version planted skips in logs with automatic positions and no opening restore. The refusal as `earlier` is right there, and documented. Such rooms now give their positions, as they did before.
+- **`registry`.** In three of its four runs, all of the product's failures are in rooms whose `record` was killed and continued: [a new bug](bugs/killed-record-costs-its-rooms-the-registry.md). The schedule fails until that is mended.
+- **`registry`, beside CI.** The load average passed 300. Nine refusals and three listings were of that bug. The rest came in the last minute, when other closed rooms were refused too, until the killed recorders' spools were sent. Most likely a `record` was killed before it had named its registry, and so bore on all rooms, as the manual warns. In a trial, one whose first read takes 400 ms does so if it dies after 1.3 s, and not after 2.3 s. The probe kills after 3 s, so **that cause is only inferred.** The repeat was to tell it from a regression, and didn't show it.
+- **`each-fault`.** A skip was listed in time as a room that differs, and named only when the killed recorders' spools were sent. The judge excuses that if the log ends within 10 s of the hole. An outage stretched this one to 10.0 s by the probe's clock, and `record` stamps a line a little later. It stands as judged.
+- **`power`.** A room with no `members` list was asked about 0.2 s after its first line, beside killed recorders. It was refused since another replica may have joined, as the manual says. That names no range, and the judge demands one. It stands as judged.
+- **The probe's own 27.** Its first version planted skips in logs with automatic positions and no opening restore. The refusal as `earlier` is right there, and documented. Such rooms now give their positions, as they did before. Another model read that correction, and found it sound.
 - **`overload`.** Two skips from during the overload were first listed 37 s after it, as rooms that differ.
 
 With no registry the probe always has a killed recorder, which excuses refusals of closed rooms, and skips that are named minutes late. So only `registry` demands those answers during faults.

@@ -133,6 +133,7 @@ Read by a model that had made none of these changes. None is looser than its rea
 | `TestIncompleteAnswersGetNoOtherObjection` | Stricter: two allowances are gone. |
 | The fleet's read-back under retention | As strict, but for records older than a time that its caller gives, which it knows to 10 s. With no such time, an expired record is a fault. |
 | `claimsOn`, in the riders' tests | As strict. It passes over a run with no claim yet, where it panicked. |
+| `TestManyShortRunsAreGoneOnFromWithNoReadAndComparedInOne`; `TestRecordsAreShortOnlyFromLevel3` | The same demands. One now gives all its records before the recorder can compare any, which is the case that it names. The other waits for a third copy while it sets the scene. |
 | `TestDocuments`, `kept_test.go` | Five examples moved and still run. Two calls were renamed. |
 | The day's pages on separate machines | **An easier load,** changed after three runs that didn't hold: shards page and deploy in turn and not at one instant, and once a second as on one machine, where it was three times. Read from its author's account only. Runs from before and after can't be compared. |
 
