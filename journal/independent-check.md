@@ -467,13 +467,14 @@ The loads were chosen before the first run, and no seed or limit was changed. `b
 | 49ccfca6 | `registry`, once more | 530,155 | 830 | 1,931 | 3.5 million | **11 needless refusals, 2 late listings** |
 | 49ccfca6 | `power` | 811,107 | 1,665 | 3,469 | 4.5 million | **1 refusal with no range** |
 | 49ccfca6 | `zones` | 808,002 | 1,493 | 3,206 | 4.5 million | 0 |
-| 49ccfca6 | `deploys` | 566,675 | 829 | 1,979 | 0.5 million | **2: no answer for a whole history, 3: split listed late or never** |
+| 49ccfca6 | `deploys` | 566,675 | 829 | 1,979 | 0.5 million | **2 needless refusals, 3 late listings** |
 
 - **`deploys`.** A skip was listed after 33 s, of which 10 are its grace. The cores were 99% busy, partly with builds. [That is a known bug](bugs/skips-are-listed-late-through-deploys.md).
 - **`registry`.** In three of its four runs, all of the product's failures are in rooms whose `record` was killed and continued: [a new bug](bugs/killed-record-costs-its-rooms-the-registry.md). The schedule fails until that is mended.
 - **`registry`, beside CI.** The load average passed 300. Nine refusals and three listings were of that bug. The rest came in the last minute, when other closed rooms were refused too, until the killed recorders' spools were sent. Most likely a `record` was killed before it had named its registry, and so bore on all rooms, as the manual warns. In a trial, one whose first read takes 400 ms does so if it dies after 1.3 s, and not after 2.3 s. The probe kills after 3 s, so **that cause is only inferred.** The repeat was to tell it from a regression, and didn't show it.
 - **`each-fault`.** A skip was listed in time as a room that differs, and named only when the killed recorders' spools were sent. The judge excuses that if the log ends within 10 s of the hole. An outage stretched this one to 10.0 s by the probe's clock, and `record` stamps a line a little later. It stands as judged.
 - **`power`.** A room with no `members` list was asked about 0.2 s after its first line, beside killed recorders. It was refused since another replica may have joined, as the manual says. That names no range, and the judge demands one. It stands as judged.
+- **`deploys`, on 49ccfca6.** The cores were 96% busy, with the judging of `zones` too. All three listings are skips: two took 32 and 43 s, and one was unnamed after 40 s, when the probe stopped asking. One room and its export were refused at the end for a silent recorder, while the fleet still ran. Which recorder wasn't traced.
 - **The probe's own 27.** Its first version planted skips in logs with automatic positions and no opening restore. The refusal as `earlier` is right there, and documented. Such rooms now give their positions, as they did before. Another model read that correction, and found it sound.
 - **`overload`.** Two skips from during the overload were first listed 37 s after it, as rooms that differ.
 
