@@ -29,10 +29,11 @@ package cluster
 //     home. A sweeper may read a node's new blocks as a stream. A pack may hold short records, and a reply list those as unfounded.
 //     A node may store blocks of them, also in merged files, and a floor may keep values for them. Nodes keep expectations, in
 //     their index.
+//   - Level 4. See docs/formats.md.
 type Level uint8
 
 // TopLevel is the highest level that this program knows. A new cluster starts at it.
-const TopLevel Level = 3
+const TopLevel Level = 4
 
 // OldestLevel is the TopLevel of the oldest program that this one works beside. What older ones stored still opens, their maps included.
 const OldestLevel Level = 2

@@ -11,7 +11,7 @@ import (
 const (
 	oldestIndexVersion = 2
 	levelZeroVersion   = 3
-	indexVersion       = 6 // the newest that this program reads
+	indexVersion       = 7 // the newest that this program reads
 )
 
 // Raise durably gives the folder a level, unless it has that or a higher one.

@@ -11,7 +11,7 @@ import (
 
 // formatVersion also covers the rules of the pass and the judge: marks made under
 // other rules are recomputed, not migrated.
-const formatVersion = 14
+const formatVersion = 15
 
 // Version is that of the marks which this program reads and writes.
 const Version = formatVersion

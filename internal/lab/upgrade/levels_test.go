@@ -22,7 +22,7 @@ func rollFrom(t *testing.T, commit string) {
 		f.restart(name, syscall.SIGTERM, f.now)
 	}
 	f.admin(f.old, 0, "216h", "set", "--retention", "9d")
-	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.admin(f.now, 0, "at level 4", "upgrade")
 	f.admin(f.old, 2, "older than the cluster", "set", "--retention", "10d")
 	f.nodes["n2"].stop(syscall.SIGKILL)
 	f.awaitSaving()
@@ -52,7 +52,7 @@ func TestAClusterThatUsesBundlesUpgrades(t *testing.T) {
 		f.restart(name, syscall.SIGKILL, f.now)
 		f.askBoth()
 	}
-	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.admin(f.now, 0, "at level 4", "upgrade")
 	f.awaitSaving()
 	f.admin(f.now, 0, "", "set", "--bundles")
 	f.admin(f.now, 0, "", "set", "--bundles=false")

@@ -39,7 +39,7 @@ func TestNewVolumesRefillFromTheFirstNodeFilesUnderALaterMap(t *testing.T) {
 	f.recordWhole(f.old, foundersRoom)
 	f.awaitSaving()
 
-	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.admin(f.now, 0, "at level 4", "upgrade")
 	loseVolumes("a1", "a2")
 	f.admin(f.now, 0, "", "drain", "c2")
 	f.admin(f.now, 0, "", "remove", "c2")

@@ -35,8 +35,8 @@ func TestRollingUpgrade(t *testing.T) {
 		f.awaitListed(r, foundersRoom)
 	}
 	f.awaitStatus("level 0, and every node is ready")
-	f.admin(f.now, 0, "at level 3", "upgrade")
-	f.awaitStatus("the cluster is at level 3\nrecorders of an older release: 2\n")
+	f.admin(f.now, 0, "at level 4", "upgrade")
+	f.awaitStatus("the cluster is at level 4\nrecorders of an older release: 2\n")
 	f.askBoth()
 	f.admin(f.old, 2, "older than the cluster", "set", "--retention", "10d")
 	f.tryToGoBack("n3")
@@ -55,7 +55,7 @@ func TestRollingUpgrade(t *testing.T) {
 		Equal(t, room, f.verdict(f.now, room), plantedVerdict)
 		Equal(t, room+", by two hashes", f.verdict(f.now, room, "--hash", "a="+hash("a"), "--hash", "b="+hash("b")), plantedVerdict)
 	}
-	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.admin(f.now, 0, "at level 4", "upgrade")
 
 	Check(stranger.cmd.Process.Signal(syscall.SIGCONT))
 	stranger.do("count elsewhere a 6 10", "stop 120")
@@ -204,7 +204,7 @@ func TestMostNodesThatGoBackBeforeTheVoteStopTheUpgrade(t *testing.T) {
 	f.awaitWhole()
 	f.restart("n1", syscall.SIGTERM, f.now)
 	f.restart("n2", syscall.SIGTERM, f.now)
-	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.admin(f.now, 0, "at level 4", "upgrade")
 	f.awaitSaving()
 	f.readBack()
 }
@@ -220,7 +220,7 @@ func TestOnlyThisReleaseFinishesAnInterruptedUpgrade(t *testing.T) {
 
 	f.admin(f.old, 2, "format 4", "set", "--retention", "9d")
 	f.awaitSaving()
-	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.admin(f.now, 0, "at level 4", "upgrade")
 	f.restart("n1", syscall.SIGKILL, f.now)
 	f.readBack()
 }

@@ -48,7 +48,7 @@ func TestNoRecorderSavesInOneZoneAlone(t *testing.T) {
 	}
 	f.writers = []*writer{f.startWriter(f.old, "a"), f.startWriter(f.now, "b")}
 	f.awaitSaving()
-	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.admin(f.now, 0, "at level 4", "upgrade")
 
 	kill("b1", "c1") // two homes of some rooms, which then need a spare
 	f.awaitSaving()
@@ -87,7 +87,7 @@ func TestAnUpgradeWaitsForAZoneThatDiesAfterTheVote(t *testing.T) {
 	}
 	upgrade := f.spawn(f.command(f.now, "splitpoint", "admin", "upgrade", "--cluster", "c/admin.json"))
 	f.await(func() string {
-		if !strings.Contains(upgrade.said(), "at level 3") {
+		if !strings.Contains(upgrade.said(), "at level 4") {
 			return "the upgrade doesn't give the level"
 		}
 		return ""
