@@ -14,6 +14,7 @@
 //	preludes.go       What a log with no opening restore began with.
 //	probes.go         Two lineages' hashes at events that neither need have passed through.
 //	replay.go         What a guessed source would hold, but for its own faults.
+//	voices.go         Whether a vote has heard every log.
 //	behind.go         Which replicas lack events that another has.
 //
 // Where the maker of a snapshot with no source may lie is for package silence. An Extent only carries its Orphans.

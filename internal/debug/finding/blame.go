@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -52,7 +53,7 @@ func (b *blame) vote() {
 	for _, found := range open {
 		for side := range 2 {
 			p := party{found, side}
-			if b.mayBeOutvoted(p) && b.outvote(p, opponents) && !b.seconded(p) {
+			if b.mayBeOutvoted(p) && b.outvote(p, opponents) && !b.seconded(p) && b.RoomOutvotes(p.At[side]) {
 				convicted = append(convicted, p)
 			}
 		}
@@ -299,11 +300,25 @@ func foundedAlike(life *lineage.Life) []string {
 	}
 	replicas := []string{life.Begins.Replica}
 	for _, next := range life.Copies {
-		if next.Compared && next.Inferred && next.From == life.Begins {
+		if next.Inferred && next.From == life.Begins {
 			replicas = append(replicas, foundedAlike(next)...)
 		}
 	}
 	return replicas
+}
+
+// Outvotes reports whether a drift that some record shows is put down to its replica.
+func (b *blame) Outvotes(accused history.Place) bool {
+	return slices.ContainsFunc(b.All, func(found *Finding) bool {
+		shows := func(s Sighting) bool { return s.Faulty != judge.Neither && s.At[s.Faulty] == accused }
+		if Kinds[found.Kind] != report.Drift || found.Blamed != accused && !slices.ContainsFunc(found.Sightings, shows) {
+			return false
+		} else if found.Kind != judge.Drift {
+			return found.Blamed.Replica == accused.Replica
+		}
+		convicted, err := b.Convicts(found)
+		return convicted && err == nil // nothing unread convicts
+	})
 }
 
 // NamedByVote reports whether only the other replicas' agreement can put a drift down to one replica.

@@ -45,7 +45,8 @@ func (b *blame) Unconvicted(found *Finding) bool {
 			return (other.Blamed.Replica == "" || at == other.Blamed) && guessed.Source.Through(guessed.From.Pos, at)
 		})
 	}
-	return len(against) < 2 || slices.ContainsFunc(b.Extent.Ends, seconds) || slices.ContainsFunc(b.All, inSource) || b.spoiledSource(guessed, found)
+	isAlone := len(against) >= 2 && !slices.ContainsFunc(b.Extent.Ends, seconds)
+	return !isAlone || slices.ContainsFunc(b.All, inSource) || b.spoiledSource(guessed, found) || !b.RoomOutvotes(found.Blamed)
 }
 
 // beforeAnyHash reports whether a drift's two records lie in two replicas' logs, and the first began in a running room and had

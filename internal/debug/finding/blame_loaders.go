@@ -229,7 +229,7 @@ func (p *poll) isOutvoted(l *Load) bool {
 			voices[voter.Life.Begins.Replica] = true
 		}
 	}
-	return len(voices) >= 2 && len(l.drifts) > 0 && !l.Life.Guessed && !p.isSeconded(l.Life)
+	return len(voices) >= 2 && len(l.drifts) > 0 && !l.Life.Guessed && !p.isSeconded(l.Life) && p.RoomOutvotes(l.drifts[0].Blamed)
 }
 
 // mayHaveLoadedSooner reports whether a voter has each of a load's changes too, and no check clears their source.

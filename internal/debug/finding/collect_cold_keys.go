@@ -104,7 +104,7 @@ func (c *collector) coldDrift(split *judge.Split, incident *judge.Incident) (*ju
 	drift, err := c.driftAgainst(key, side, finds)
 	if err == nil {
 		wrong, right := camps[finds[side].hash], camps[finds[1-side].hash]
-		drift.Shared = len(camps) > 2 || len(wrong.finds) > 1 || !c.twoVoices(right, finds[side].at)
+		drift.Shared = len(camps) > 2 || len(wrong.finds) > 1 || !c.twoVoices(right, finds[side].at) || !c.RoomOutvotes(finds[side].at)
 	}
 	return drift, err
 }

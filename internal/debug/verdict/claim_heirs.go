@@ -1,12 +1,10 @@
 package verdict
 
 import (
-	"errors"
 	"slices"
 
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/finding"
-	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/report"
 )
 
@@ -34,7 +32,7 @@ func (d *draft) followHeirs() error {
 	if len(retired) == 0 {
 		return nil
 	}
-	q := Query{Room: d.Room, Replicas: slices.Clone(d.Replicas), Since: d.Since, Until: d.Until, Reducer: d.Reducer, Exhaustive: d.inquiry.Exhaustive, Oracle: d.inquiry.Oracle, Pace: d.inquiry.Pace, Clocks: d.inquiry.Clocks}
+	q := Query{Replicas: slices.Clone(d.Replicas), Since: d.Since, Until: d.Until}
 	linked := true // a file may have left out an heir's restore
 	for i := 0; i < len(q.Replicas); i++ {
 		if lives := x.Of(q.Replicas[i]); len(lives) > 0 {
@@ -50,17 +48,10 @@ func (d *draft) followHeirs() error {
 		}
 		linked = linked && (x.Room.Window == nil || x.Room.Window.Continued[q.Replicas[i]] == "")
 	}
-	healings, alike, wider := map[finding.Identity]report.Healing{}, map[finding.Identity]report.Healing{}, newInquiry(d.Ctx, d.Src, q)
-	wider.replayer, wider.asked, wider.holesDue = d.Replayer, d.inquiry.asked, d.inquiry.holesDue
-	wider.borrowBook(d.inquiry)
-	d.inquiry.sat += wider.sat
+	healings, alike, wider := map[finding.Identity]report.Healing{}, map[finding.Identity]report.Healing{}, d.inquiry.sibling(q)
 	if linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.Missing) == 0 {
 		wider.needsEverySplit = true
-		all, err := wider.findSurely()
-		if errors.Is(err, marks.ErrUnusable) {
-			wider.book = marks.New(d.Src, d.Room)
-			all, err = wider.findSurely()
-		}
+		all, err := wider.findSurelyWithAnyBook()
 		if err != nil {
 			return err
 		}

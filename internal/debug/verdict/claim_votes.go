@@ -1,0 +1,57 @@
+package verdict
+
+import (
+	"errors"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/analysis"
+	"example.com/splitpoint/internal/debug/facts"
+	"example.com/splitpoint/internal/debug/marks"
+)
+
+// A page, or a question about some of the replicas, may find one of them outvoted. Those that it leaves out
+// might side with that one. So all of the room's saved records are passed over too, and must give the same vote.
+
+// roomsVote returns a facts.Input's RoomOutvotes for the measured range. It reads nothing until it is called.
+func (in *inquiry) roomsVote() func(history.Place) bool {
+	x, narrowed := in.extent, len(in.Replicas) > 0
+	whole := sync.OnceValues(func() (*analysis.Analysis, error) { return in.analyzeWholeRoom(x) })
+	return func(accused history.Place) bool {
+		if !narrowed || !x.LeavesOut() {
+			return true
+		}
+		room, err := whole()
+		return err == nil && room.Blame.Outvotes(accused) && !room.MayHideAVoice(accused, x) // nothing unread convicts
+	}
+}
+
+// analyzeWholeRoom passes over every log as far as it is saved, under the head of a narrower range.
+func (in *inquiry) analyzeWholeRoom(narrow *facts.Extent) (*analysis.Analysis, error) {
+	room := in.sibling(Query{Until: in.Until})
+	room.terms, room.needsEverySplit = facts.Terms{AsRead: true}, true
+	if err := room.measure(narrow.Room.Head()); err != nil {
+		return nil, err
+	}
+	return room.findSurelyWithAnyBook()
+}
+
+// sibling returns an inquiry into another range of the room, which shares this one's reducer, book and waits.
+func (in *inquiry) sibling(q Query) *inquiry {
+	q.Room, q.Reducer, q.Exhaustive, q.Oracle, q.Pace, q.Clocks = in.Room, in.Reducer, in.Exhaustive, in.Oracle, in.Pace, in.Clocks
+	other := newInquiry(in.ctx, in.src, q)
+	other.replayer, other.asked, other.holesDue = in.replayer, in.asked, in.holesDue
+	other.borrowBook(in)
+	in.sat += other.sat
+	return other
+}
+
+// findSurelyWithAnyBook does without the marks if they fail it.
+func (in *inquiry) findSurelyWithAnyBook() (*analysis.Analysis, error) {
+	all, err := in.findSurely()
+	if errors.Is(err, marks.ErrUnusable) {
+		in.book = marks.New(in.src, in.Room)
+		return in.findSurely()
+	}
+	return all, err
+}
