@@ -39,4 +39,4 @@ The default fleet overloaded its four shared cores with both versions, and showe
 
 **Not tried.** A second pass with the logs that are left out could show that they have no earlier split, and spare most of those refusals. That is the whole room's question, which the user can ask.
 
-**Residue.** A run that is lost at a seal or written off may also have loaded such a snapshot. It still refuses only if its log lacks the culprit's ancestors, since that refusal would never end. So the pair [can get the later culprit](named-pair-gets-a-later-culprit-beside-a-lost-run.md).
+**Residue.** A run that is lost at a seal or written off may also have loaded such a snapshot. At first it refused only if its log lacked the culprit's ancestors, since that refusal would never end. So the pair [could get the later culprit](named-pair-gets-a-later-culprit-beside-a-lost-run.md).

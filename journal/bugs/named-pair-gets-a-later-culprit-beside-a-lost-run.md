@@ -1,16 +1,13 @@
-# A named pair gets a later culprit beside a lost run (open)
+# A named pair gets a later culprit beside a lost run
 
-**Found by** the model developer who fixed [the same beside a cut-off server](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md), as its residue. A model reviewer built the room.
+**Status: fixed.** Found by the model developer who fixed [the same beside a cut-off server](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md), as its residue. A model reviewer built the room.
 
-**How it shows.** Replica c misapplies u:2, and b misapplies u:3. Then a loads c's state on a cut-off server, which dies and is sealed. Asked about a and b, `bisect` names u:3 on b. That is a real split, but had the server come back, the pair's earliest would have been u:2 on c. The whole room gets u:2 either way.
+**How it showed.** Replica c misapplies u:2, and b misapplies u:3. Then a loads c's state on a cut-off server, which dies and is sealed. Asked about a and b, `bisect` named u:3 on b. That is a real split, but had the server come back, the pair's earliest would have been u:2 on c. The whole room gets u:2 either way.
 
-| What is lost | What the report says of it |
-| --- | --- |
-| The rest of a's open run | a's log is `sealed`. There is no note. |
-| A run of a that no node heard of | `unheard` has the place, and a note says that a sealed recorder may have held records. |
+**Cause.** `mayLoadOneLeftOut` in `silence` refused only while a recorder was silent. A seal or a write-off bore on a split only if its log lacked the culprit's ancestors. A past in which a loaded nothing leaves the same records, and there u:3 is right. So the only sound answer is a refusal.
 
-**Cause.** `mayLoadOneLeftOut` in `silence` refuses only while a recorder is silent. A seal or a write-off still bears on a split only if its log lacks the culprit's ancestors. A past in which a loaded nothing leaves the same records, and there u:3 is right. So the only sound answer is a refusal, which no later record would end.
+**Fix.** A sealed or written-off run of a named replica now refuses a split as `gap`, if the question leaves a log out. The refusal keeps the split, and the whole room's question answers it.
 
-**What settles it.** Ask about the whole room.
+**Test.** `TestANamedPairGetsNoLaterCulpritBesideALostRun` in `internal/capture/node`, which was expected to fail. It first checks the answer with the server back, the whole room's, and that the two pasts leave the same records.
 
-**Test.** `TestOpenBugANamedPairGetsNoLaterCulpritBesideALostRun` in `internal/capture/node`, expected to fail. It first checks the answer with the server back, the whole room's, and that the two pasts leave the same records.
+**Cost.** No later record ends that refusal: it lasts until the seal expires or `--since` passes it. Two hashes and `--live` aren't affected.

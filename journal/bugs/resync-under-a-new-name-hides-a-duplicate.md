@@ -8,6 +8,8 @@
 
 But for their times, these are the records of a replica that left before a repeat that all applied, and of a newcomer. Letting every abandoned lineage speak [split such rooms](repeat-that-all-apply-splits-after-any-failover.md).
 
-**Fix.** A run now [stores where each list was given](../where-a-list-was-given.md). The lineage speaks if each repeater still listed its replica at the repeat. Lists that were recorded below level 3 don't say, so there the duplicate stays hidden.
+**Fix.** A run now [stores where each list was given](../where-a-list-was-given.md). The lineage speaks if each repeater still listed its replica at the repeat.
+
+**The rest.** Where no list dated the leaving, as below level 3 or if the only list never had that replica, the room still agreed. A model reviewer found that by reading the test. `agree/repeats.go` now refuses it as `undecided`, unless each such lineage went on to a repeat or had been dropped before one. That costs the `agree` of a room whose replicas all repeat an event after one has left undated. In a census of 3,039 generated rooms it lost none of the 5,096 answers about rooms that follow the manual.
 
 **Tests.** `TestAResyncUnderANewNameHidesNoDuplicate`, which failed before, and `TestAListShowsWhetherAReplicaHadLeftBeforeARepeat`, which plays both pasts on a cluster.

@@ -67,8 +67,7 @@ func TestANamedPairIsRefusedWhileItMayGoBackToAReplicaThatIsLeftOut(t *testing.T
 }
 
 // c misapplies u:2, and b u:3. Then a loads c's state on a cut-off server, or does nothing there, and that server is lost.
-func TestOpenBugANamedPairGetsNoLaterCulpritBesideALostRun(t *testing.T) {
-	OpenBug(t, "named-pair-gets-a-later-culprit-beside-a-lost-run")
+func TestANamedPairGetsNoLaterCulpritBesideALostRun(t *testing.T) {
 	for name, moves := range map[string]bool{"an open run is sealed": false, "an unheard run is written off": true} {
 		t.Run(name, func(t *testing.T) {
 			past := func(loads, returns bool) (outcome, saved string) {
