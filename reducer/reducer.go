@@ -25,7 +25,7 @@ type Event struct {
 	// Reached, if it isn't nil, is for Apply to set if the event reads, writes or deletes a key that wasn't given.
 	// A case can't judge a fix that does.
 	Reached *bool `cbor:"-" json:"-"`
-	// Others, if it isn't nil, is for Apply to add those keys to, as far as it knows them. A rebuild then asks again with them.
+	// Others, if it isn't nil, is for Apply to add those keys to, as far as it knows them. A comparison or a rebuild then asks again with them.
 	Others *[]string `cbor:"-" json:"-"`
 	// Confined, if it isn't nil, is for Apply to set if more keys would have made no difference: the event asked for no other.
 	// That spares a replay on all the keys of a long partition.

@@ -10,7 +10,6 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/compare"
-	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/stored"
@@ -71,7 +70,7 @@ func TestCompareFindsAKeyThatTheReplicasForgotToWrite(t *testing.T) {
 		}
 		return nil
 	})
-	Equal(t, "the reason, if it only reads one", compareAll(t, roomOf(likes(1, 1)), guarded)[0].Reason, source.Undecided)
+	Equal(t, "the outcome, if it only reads one", compareAll(t, roomOf(likes(1, 1)), guarded)[0].Outcome, compare.Reproduced)
 }
 
 type countingReducer struct {

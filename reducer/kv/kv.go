@@ -47,7 +47,7 @@ func AppendApply(buffer []byte, event reducer.Event, keys []history.Change) ([]b
 	if string(op.name) == `"batch"` {
 		return applyBatch(buffer, event, op.ops, keys)
 	}
-	i, err := op.find(keys)
+	i, err := op.find(keys, event.Others)
 	if err != nil {
 		return buffer, err
 	}
@@ -65,7 +65,7 @@ func AppendApply(buffer []byte, event reducer.Event, keys []history.Change) ([]b
 
 // applyBatch reads and writes each key's value once, however many operations it has.
 func applyBatch(buffer []byte, event reducer.Event, ops []byte, keys []history.Change) ([]byte, error) {
-	b := batch{id: event.ID, keys: keys, values: map[int]value{}, written: map[int]bool{}}
+	b := batch{id: event.ID, keys: keys, others: event.Others, values: map[int]value{}, written: map[int]bool{}}
 	err := b.apply(ops)
 	for i := range b.written {
 		next := b.values[i]
@@ -78,6 +78,7 @@ func applyBatch(buffer []byte, event reducer.Event, ops []byte, keys []history.C
 type batch struct {
 	id      history.ID
 	keys    []history.Change
+	others  *[]string // as in reducer.Event
 	values  map[int]value
 	written map[int]bool
 }
@@ -99,7 +100,7 @@ func (b *batch) step(payload []byte) error {
 	if op.parse(payload); string(op.name) == `"batch"` {
 		return b.apply(op.ops)
 	}
-	i, err := op.find(b.keys)
+	i, err := op.find(b.keys, b.others)
 	if err != nil {
 		return err
 	}
@@ -138,11 +139,14 @@ func (op *operation) parse(payload []byte) {
 	}
 }
 
-// find returns the index of the operation's key.
-func (op *operation) find(keys []history.Change) (int, error) {
+// find returns the index of the operation's key. It adds one that wasn't given to others, unless that is nil.
+func (op *operation) find(keys []history.Change, others *[]string) (int, error) {
 	name := canon.Text(op.key)
 	i := sort.Search(len(keys), func(i int) bool { return keys[i].Key >= string(name) })
 	if !canon.IsText(op.key) || i == len(keys) || keys[i].Key != string(name) {
+		if others != nil && canon.IsText(op.key) {
+			*others = append(*others, string(name))
+		}
 		return 0, reject("the payload names no key among those recorded")
 	}
 	return i, nil

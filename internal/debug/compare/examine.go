@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
-	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
@@ -28,8 +26,6 @@ const (
 	cacheBytes = 16 << 20
 )
 
-var errUnknown = errors.New("its replay is unknown")
-
 // examination is one try at one room.
 type examination struct {
 	*run
@@ -37,6 +33,7 @@ type examination struct {
 	sound    soundSet
 	replayer *replay.Replayer
 	found    differences
+	unknown  unknowns
 	first    *difference // once it is over, or nil
 	forest   func() (*lineage.Forest, error)
 
@@ -44,8 +41,7 @@ type examination struct {
 	length        int64 // of all its ranges
 	advance       func(steps int64)
 
-	deciding sync.Mutex    // or the replicas of a whole state would each replay it
-	unknown  history.Place // the first record whose replay is unknown, or zero
+	deciding sync.Mutex // or the replicas of a whole state would each replay it
 }
 
 func newExamination(r *run, advance func(steps int64)) *examination {
@@ -78,10 +74,7 @@ func (x *examination) examine(ctx context.Context, room *timeline.Room) error {
 	if err = cmp.Or(unread, err, inspect.Lacking(scope.Sort(missing))); err != nil {
 		return err
 	}
-	if x.unknown.Pos != 0 && x.first == nil { // after a difference, no whole state is known
-		return fmt.Errorf("position %d of replica %q can't be compared: %w, as when the reducer reads a key that the record doesn't list, or no saved snapshot leads to the whole state", x.unknown.Pos, x.unknown.Replica, errUnknown)
-	}
-	return nil
+	return x.unknown.firstBeside(room, &x.found, x.first)
 }
 
 func (x *examination) skimming(log *timeline.Log, r source.Range) timeline.Skimmed {
@@ -121,15 +114,10 @@ func (x *examination) decide(log *timeline.Log, doubts []doubt) error {
 		if err != nil {
 			return err
 		}
-		found := finding{needsState: d.needsState}
-		if !found.needsState {
-			found, err = x.replay(e)
-		}
-		if found.needsState && err == nil {
-			found, err = held.replay(e)
-		}
+		found, err := x.replay(e, d.wants, &held)
 		if found.verdict == replay.Wrong && !e.Changed() && err == nil {
 			if stood, err = progressBefore(e, stood); err == nil {
+				found.why = errMayBeRepeat
 				found.verdict, err = x.judgeIgnored(e, stood)
 			}
 		}
@@ -139,28 +127,55 @@ func (x *examination) decide(log *timeline.Log, doubts []doubt) error {
 		case found.verdict == replay.Wrong:
 			x.found.add(e, found.keys)
 		case found.verdict == replay.Unknown:
-			x.noteUnknown(history.Place{Replica: log.Replica, Pos: e.Pos})
+			x.unknown.add(e, found.why)
 		}
 	}
 	return nil
 }
 
-func (x *examination) replay(e *timeline.Entry) (finding, error) {
-	return x.checkOnce(fingerprint(x.seed, e.Record), func() *timeline.Entry { return e })
+// finding is what a replay has made of a record.
+type finding struct {
+	verdict replay.Verdict
+	keys    []string // for which the reducer gives other values
+	why     error    // it is unknown
 }
 
-// checkOnce checks a record, unless one with its fingerprint has been reproduced.
-func (x *examination) checkOnce(mark uint64, record func() *timeline.Entry) (finding, error) {
+// replay holds a record against the reducer, with whatever other keys of its replica that asks for. A log's records must come in order.
+func (x *examination) replay(e *timeline.Entry, wants replay.Wants, held *recordedState) (finding, error) {
 	x.deciding.Lock()
 	defer x.deciding.Unlock()
-	if x.sound.has(mark) {
+	if x.sound.has(fingerprint(x.seed, e.Record)) {
 		return finding{verdict: replay.Right}, nil
 	}
-	found, err := check(x.replayer, record())
-	if found.verdict == replay.Right {
-		x.sound.add(mark)
+	state := held.before(e)
+	if wants != (replay.Wants{}) {
+		if mark, known, err := held.fingerprint(); err != nil || known && x.sound.has(mark) {
+			return finding{verdict: replay.Right}, err
+		}
 	}
-	return found, err
+	result, err := x.replayer.RunWith(e, replay.Before(e), wants, state)
+	if errors.Is(err, replay.ErrLacksKey) {
+		return finding{verdict: replay.Unknown, why: err}, nil
+	} else if err != nil {
+		return finding{}, err
+	}
+	switch verdict := result.Verdict(); {
+	case verdict == replay.Wrong:
+		return finding{verdict: verdict, keys: result.Departures()}, nil
+	case verdict == replay.Unknown && e.Whole():
+		return finding{verdict: verdict, why: errNoSnapshot}, nil
+	case verdict == replay.Unknown:
+		return finding{verdict: verdict, why: errGuessed}, nil
+	case !held.wasAsked:
+		x.sound.add(fingerprint(x.seed, e.Record))
+	default:
+		var mark uint64
+		var known bool
+		if mark, known, err = held.fingerprint(); known {
+			x.sound.add(mark)
+		}
+	}
+	return finding{verdict: replay.Right}, err
 }
 
 func progressBefore(e *timeline.Entry, earlier *history.Progress) (*history.Progress, error) {
@@ -189,14 +204,6 @@ func (x *examination) judgeIgnored(e *timeline.Entry, before *history.Progress) 
 		return replay.Unknown, err
 	}
 	return replay.Wrong, nil
-}
-
-func (x *examination) noteUnknown(at history.Place) {
-	x.deciding.Lock()
-	defer x.deciding.Unlock()
-	if x.unknown.Pos == 0 || judge.ComparePlaces(at, x.unknown) < 0 {
-		x.unknown = at
-	}
 }
 
 func (x *examination) describeFirst(r *Result) {

@@ -2,6 +2,7 @@ package compare
 
 import (
 	"cmp"
+	"errors"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -11,7 +12,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/reducer"
 )
 
 // soundSet has the fingerprints of records that the reducer has lately reproduced. It forgets one when another
@@ -42,8 +42,8 @@ func fingerprint(seed uint64, r *history.Record) uint64 {
 type doubt struct {
 	pos history.Pos
 	id  history.ID
-	// needsState says that only a replay on the replica's whole state can tell.
-	needsState bool
+	// wants is what its replay has asked for, if it has had one.
+	wants replay.Wants
 }
 
 // screen is the timeline.Digest of one segment of a log. It clears the records that need no context to be found sound.
@@ -90,13 +90,21 @@ func (s *screen) replay(replayer *replay.Replayer, seat, task int) {
 		return
 	}
 	s.seats[seat] = timeline.Entry{Record: r}
-	found, err := check(replayer, &s.seats[seat])
-	if s.failure = cmp.Or(s.failure, err); found.verdict == replay.Right {
+	result, err := replayer.Run(&s.seats[seat], replay.Before(&s.seats[seat]))
+	if err == nil && listsAllKeys(r) {
+		result, err = replayer.Fetch(result, foundBy(r))
+	}
+	if errors.Is(err, replay.ErrLacksKey) {
+		s.suspect(r)
+		return
+	}
+	verdict := result.Verdict()
+	if s.failure = cmp.Or(s.failure, err); verdict == replay.Right {
 		s.sound.add(fingerprint(s.seed, r))
 		return
 	}
-	s.doubts = append(s.doubts, doubt{r.Pos, ownID(r.ID), found.needsState})
-	if found.verdict == replay.Wrong && r.Changed() {
+	s.doubts = append(s.doubts, doubt{r.Pos, ownID(r.ID), result.Wants()})
+	if verdict == replay.Wrong && r.Changed() {
 		s.failed[ownID(r.ID).Origin] = r.ID.Seq
 	}
 }
@@ -117,34 +125,4 @@ func (s *screen) Deliver() (more bool, _ error) {
 	err := s.decide(s.log, s.doubts)
 	s.noteRead(s.length)
 	return true, err
-}
-
-// finding is what a replay has made of a record.
-type finding struct {
-	verdict    replay.Verdict
-	keys       []string // for which the reducer gives other values
-	needsState bool     // as in doubt
-}
-
-// check replays a record from its own values. A record lists every key that its event wrote, so it
-// isn't reproduced by a replay that writes another, and says nothing of one that reads another.
-func check(r *replay.Replayer, e *timeline.Entry) (found finding, err error) {
-	var after []replay.Value
-	if found.verdict, after, err = r.Check(e); len(after) == 0 {
-		return found, err
-	}
-	switch said := after[0]; {
-	case said.Unwatched && e.Change(reducer.AllKeys) == nil:
-		return finding{verdict: replay.Unknown, needsState: true}, err
-	case found.verdict == replay.Right && said.Partial:
-		return finding{verdict: replay.Wrong}, err
-	case found.verdict == replay.Right && said.Reached:
-		return finding{verdict: replay.Unknown}, err
-	}
-	for i := 0; i < len(after) && found.verdict == replay.Wrong; i++ {
-		if after[i].Status != replay.Sure || string(after[i].Seen) != string(e.Changes[i].After) {
-			found.keys = append(found.keys, e.Changes[i].Key)
-		}
-	}
-	return found, err
 }

@@ -64,13 +64,14 @@ func State(p *Point, q StateQuery) ([]Value, error) {
 }
 
 // StateAt is State, for what a replica itself held just after a place. The replayer works out a whole state.
-func StateAt(forest *lineage.Forest, at history.Place, r *replay.Replayer) ([]Value, error) {
+// With keys it looks only for those.
+func StateAt(forest *lineage.Forest, at history.Place, r *replay.Replayer, keys ...string) ([]Value, error) {
 	p, err := ownPoint(forest, forest.At(at), at.Pos)
 	if err != nil {
 		return nil, err
 	}
 	p.replayer = r
-	return State(p, StateQuery{})
+	return State(p, StateQuery{Keys: keys})
 }
 
 // ownPoint is a life at one of its own positions, which takes no replay.

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,20 +16,17 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-// newKeyRounds bounds the replays of one event, each of which finds more keys that it creates.
-const newKeyRounds = 8
-
 // keyed is a state of which every key is known. An absent one has no entry.
 type keyed struct {
 	replayer *replay.Replayer
-	values   map[string][]byte // copies, so that they hold on to no page of the log
+	values   replay.Known // copies, so that they hold on to no page of the log
 	// foreseen has replays from records' own values, which were made in a batch.
-	foreseen map[*timeline.Entry][]replay.Value
+	foreseen map[*timeline.Entry]replay.Result
 }
 
 // startKeyed finds the state at a path's start: from the records before it, or else from those after.
 func startKeyed(p *path, r *replay.Replayer) (*keyed, error) {
-	k := &keyed{replayer: r, values: map[string][]byte{}, foreseen: map[*timeline.Entry][]replay.Value{}}
+	k := &keyed{replayer: r, values: replay.Known{}, foreseen: map[*timeline.Entry]replay.Result{}}
 	held, err := inspect.StateAt(p.forest, p.start, r)
 	if inspect.IsRefusal(err) {
 		held, err = k.inferStart(p, held)
@@ -100,8 +98,8 @@ func (k *keyed) foresee(events []*timeline.Entry) (failure error) {
 	clear(k.foreseen)
 	k.replayer.Together(len(likely), func(r *replay.Replayer, _, task int) {
 		if failure == nil {
-			after, err := r.Apply(likely[task], replay.Before(likely[task]))
-			k.foreseen[likely[task]], failure = after, cmp.Or(failure, err)
+			result, err := r.Run(likely[task], replay.Before(likely[task]))
+			k.foreseen[likely[task]], failure = result, cmp.Or(failure, err)
 		}
 	})
 	return failure
@@ -111,56 +109,39 @@ func (k *keyed) apply(e *timeline.Entry) (asRecorded bool, err error) {
 	if e.Whole() {
 		return false, fmt.Errorf("%w: the log goes from keys to a whole state", ErrUnknown)
 	}
-	e, after, err := k.outcomeOf(e)
-	if err != nil {
+	result, err := k.outcomeOf(e)
+	if err = cmp.Or(err, requireSure(result.Status)); err != nil {
 		return false, err
 	}
-	asRecorded = k.matches(e, after)
-	for i, c := range e.Changes {
-		if !bytes.Equal(k.values[c.Key], after[i].Seen) {
-			k.set(c.Key, after[i].Seen)
+	for i, c := range result.Record.Changes {
+		if after := result.After[i].Seen; !bytes.Equal(k.values[c.Key], after) {
+			k.set(c.Key, after)
 		}
 	}
-	return asRecorded, nil
+	return result.Verdict() == replay.Right, nil
 }
 
-// outcomeOf returns the record with the keys that its event needs in this state, and their values after it.
-func (k *keyed) outcomeOf(e *timeline.Entry) (_ *timeline.Entry, after []replay.Value, err error) {
+// outcomeOf replays an event with all the keys that it needs in this state.
+func (k *keyed) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
 	foundAsRecorded := !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return !bytes.Equal(k.values[c.Key], c.Before) })
-	listsAll := e.Change(reducer.AllKeys) != nil
-	after, isForeseen := k.foreseen[e]
-	if isForeseen = isForeseen && foundAsRecorded; !isForeseen && listsAll {
-		return k.replayOnAllKeys(e, nil)
-	} else if !isForeseen {
-		after, err = k.replay(e)
+	result, isForeseen := k.foreseen[e]
+	switch {
+	case isForeseen && foundAsRecorded:
+		result, err = k.replayer.Fetch(result, k.values)
+	case e.Change(reducer.AllKeys) != nil:
+		result, err = k.replayer.RunWith(e, k.before(e), replay.WantsAll, k.values)
+	default:
+		result, err = k.replayer.RunWith(e, k.before(e), replay.Wants{}, k.values)
 	}
-	if err = cmp.Or(err, requireSure(after)); err != nil {
-		return nil, nil, err
-	}
-	said := caveatsOf(after)
 	// A record lists all the keys that its own run of the event needed. Any other run may need more, unless the reducer says not.
-	isOwnRun := foundAsRecorded && !said.Partial && !said.Reached && !said.Unwatched && k.matches(e, after)
-	hadAllKeys := listsAll && !said.Partial && replay.Widen(e, k.values, true) == e
-	if isOwnRun || hadAllKeys || said.Confined {
-		return e, after, nil
+	isOwnRun := foundAsRecorded && result.Verdict() == replay.Right
+	if err == nil && result.Status == replay.Sure && !isOwnRun && !result.HadEnough() {
+		result, err = k.confirmOnAllKeys(result)
 	}
-	return k.replayOnAllKeys(e, after)
-}
-
-// matches reports whether an outcome is the recorded one. A key that the record doesn't list must be as it was.
-func (k *keyed) matches(e *timeline.Entry, after []replay.Value) bool {
-	return slices.EqualFunc(after, e.Changes, func(v replay.Value, c history.Change) bool {
-		if e.Original == nil {
-			return bytes.Equal(v.Seen, c.After)
-		} else if listed := e.Original.Change(c.Key); listed != nil {
-			return bytes.Equal(v.Seen, listed.After)
-		}
-		return bytes.Equal(v.Seen, k.values[c.Key])
-	})
-}
-
-func (k *keyed) replay(e *timeline.Entry) ([]replay.Value, error) {
-	return k.replayer.Apply(e, k.before(e))
+	if errors.Is(err, replay.ErrLacksKey) {
+		err = fmt.Errorf("%w: %w", ErrUnknown, err)
+	}
+	return result, err
 }
 
 func (k *keyed) before(e *timeline.Entry) []replay.Value {
@@ -171,79 +152,24 @@ func (k *keyed) before(e *timeline.Entry) []replay.Value {
 	return before
 }
 
-// replayOnAllKeys returns the record with every key of the state and those that the event creates, and its outcome. It is given
-// the outcome on the record's keys, or nil if those were all keys already. The event may change
-// another key than its own only if the reducer has said that it may reach for one, since some reducers write whatever they are given.
-func (k *keyed) replayOnAllKeys(e *timeline.Entry, onFew []replay.Value) (*timeline.Entry, []replay.Value, error) {
-	said := replay.Value{Unwatched: true}
-	if onFew != nil {
-		said = caveatsOf(onFew)
-	}
-	wide, mayWriteOthers := replay.Widen(e, k.values, said.Unwatched), said.Partial || said.Reached || said.Unwatched
-	if wide != e && onFew != nil && !said.Partial {
-		k.foretell(wide, e, onFew)
-	}
-	wide, after, err := k.replayWithNewKeys(wide)
-	if err != nil {
-		return nil, nil, err
-	}
-	for i, c := range wide.Changes {
-		if !mayWriteOthers && e.Change(c.Key) == nil && !bytes.Equal(after[i].Seen, k.values[c.Key]) {
-			return nil, nil, fmt.Errorf(`%w: the reducer changes the key %q only if it is given that; have it answer "confined" where it needs no other keys`, ErrUnknown, c.Key)
+// confirmOnAllKeys is for a reducer that doesn't say which keys it reads. It may not change one that it has never asked for, since some write whatever they are given.
+func (k *keyed) confirmOnAllKeys(onFew replay.Result) (replay.Result, error) {
+	result, err := k.replayer.OnAllKeys(onFew, k.values)
+	for i := 0; err == nil && result.Status == replay.Sure && i < len(result.After); i++ {
+		key := result.Record.Changes[i].Key
+		if held, isPresent := k.values[key]; isPresent && onFew.Record.Change(key) == nil && !bytes.Equal(result.After[i].Seen, held) {
+			err = fmt.Errorf(`%w: the reducer changes the key %q only if it is given that; have it answer "confined" where it needs no other keys`, ErrUnknown, key)
 		}
 	}
-	return wide, after, nil
+	return result, err
 }
 
-// foretell gives a widened record the outcome on its few keys, which has been tried in other orders of fields.
-// A replay that confirms it then isn't tried in those again, on the whole state.
-func (k *keyed) foretell(wide, e *timeline.Entry, onFew []replay.Value) {
-	for i, c := range e.Changes {
-		key := wide.Change(c.Key)
-		key.Before, key.After = k.values[c.Key], onFew[i].Seen
-	}
-}
-
-// replayWithNewKeys adds the keys that an event asks for to a record that has all the state's. So they are absent.
-func (k *keyed) replayWithNewKeys(wide *timeline.Entry) (*timeline.Entry, []replay.Value, error) {
-	for range newKeyRounds {
-		after, err := k.replay(wide)
-		if err = cmp.Or(err, requireSure(after)); err != nil {
-			return nil, nil, err
-		}
-		if said := caveatsOf(after); said.Unwatched && wide.Change(reducer.AllKeys) == nil { // as it may say only now, on a path that more keys have opened
-			wide = replay.Widen(wide, k.values, true)
-			continue
-		} else if !said.Partial {
-			return wide, after, nil
-		}
-		others, err := k.replayer.OtherKeys(wide, k.before(wide))
-		if err != nil {
-			return nil, nil, err
-		} else if len(others) == 0 {
-			break
-		}
-		wide = replay.Widen(wide, k.values, false, others...)
-	}
-	return nil, nil, fmt.Errorf("%w: the reducer needs a new key, which neither the record nor its answer names", ErrUnknown)
-}
-
-// caveatsOf returns a value that says how far a replay's answer holds, as all its values do alike.
-func caveatsOf(after []replay.Value) replay.Value {
-	if len(after) == 0 {
-		return replay.Value{}
-	}
-	return after[0]
-}
-
-func requireSure(after []replay.Value) error {
-	for _, v := range after {
-		switch v.Status {
-		case replay.Rejected:
-			return fmt.Errorf("%w: the reducer rejects it", ErrUnknown)
-		case replay.Unsure:
-			return fmt.Errorf("%w: the reducer throws, or its outcome goes by the order of fields", ErrUnknown)
-		}
+func requireSure(status replay.Status) error {
+	switch status {
+	case replay.Rejected:
+		return fmt.Errorf("%w: the reducer rejects it", ErrUnknown)
+	case replay.Unsure:
+		return fmt.Errorf("%w: the reducer throws or only guesses, or its outcome goes by the order of fields", ErrUnknown)
 	}
 	return nil
 }

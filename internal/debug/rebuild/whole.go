@@ -72,7 +72,7 @@ func (w *whole) apply(e *timeline.Entry) (asRecorded bool, err error) {
 		return false, fmt.Errorf("%w: the log goes from a whole state to keys", ErrUnknown)
 	}
 	w.value, err = w.replayer.ApplyWhole(w.value, e)
-	if err = cmp.Or(err, requireSure([]replay.Value{w.value})); err != nil {
+	if err = cmp.Or(err, requireSure(w.value.Status)); err != nil {
 		return false, err
 	}
 	if w.chain++; w.chain == longestChain {

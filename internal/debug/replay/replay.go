@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,19 +21,15 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-// Value is a key's value during replay.
+// Value is a key's value during replay. It keeps what a later replay from it needs of the Result that made it.
 type Value struct {
 	Seen []byte // what a replica would record: canonical JSON, or nothing for an absent key
 	// Status is Sure unless some replay on the way to this value failed.
 	Status Status
 	// Partial says that the event also wrote to a key that it wasn't given, and so may have needed that.
 	Partial bool
-	// Reached says that it was seen to read, write or delete such a key.
-	Reached bool
 	// Confined says that the reducer vouches for the opposite: the event neither read nor wrote another.
 	Confined bool
-	// Unwatched says that it can't tell: only a replay on all keys shows what the event does.
-	Unwatched bool
 	// Threw says that the value is Unsure or Rejected because the reducer broke off. A Rejected one is then as it was before.
 	Threw bool
 	// Guessed says, with Threw, that the reducer gave an answer which can only confirm a record.
@@ -137,19 +132,11 @@ func (r *Replayer) AfterKey(e *timeline.Entry, i int) (Value, error) {
 // Check replays an event from what the replica held, and says whether that
 // gives what the replica recorded. It returns the reducer's values too.
 func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
-	after, err := r.Apply(e, Before(e))
+	result, err := r.Run(e, Before(e))
 	if err != nil {
 		return Unknown, nil, err
 	}
-	for i, value := range after {
-		if value.Status == Unsure {
-			return Unknown, after, nil
-		}
-		if value.Status == Rejected || !bytes.Equal(value.Seen, e.Changes[i].After) {
-			return Wrong, after, nil
-		}
-	}
-	return Right, after, nil
+	return result.onItsKeys(), result.After, nil
 }
 
 // MissesOnlyLastDigits reports whether a replay gives a record's outcome but for errors that the rounding of its inputs may explain.
@@ -225,20 +212,23 @@ const (
 	Unknown
 )
 
-// Apply replays an event on one value for each of its keys. The caller must not change the result.
+// Apply is Run, for a caller that carries the values on. It must not change them.
 func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
-	for _, value := range before {
-		if value.Status != Sure {
-			return failed(len(before), Unsure), nil
-		}
-	}
-	if e.Whole() && len(before) != 1 {
-		return failed(len(before), Unsure), nil
+	result, err := r.Run(e, before)
+	return result.After, err
+}
+
+// Run replays an event on one value for each of its keys.
+func (r *Replayer) Run(e *timeline.Entry, before []Value) (Result, error) {
+	result := Result{Record: e, Before: before}
+	if slices.ContainsFunc(before, func(v Value) bool { return v.Status != Sure }) || e.Whole() && len(before) != 1 {
+		return result.failed(Unsure), nil
 	} else if e.Whole() {
 		after, err := r.ApplyWhole(before[0], e)
-		return []Value{after}, err
+		result.After, result.Status = []Value{after}, after.Status
+		return result, err
 	}
-	return r.applyKeyed(e, before)
+	return r.runKeyed(result)
 }
 
 // Rekey returns an event's record for replay on other keys than it lists, which must be in order.
@@ -254,25 +244,6 @@ func Rekey(e *timeline.Entry, keys []string) *timeline.Entry {
 	return &timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot, Rounding: e.Rounding, Original: cmp.Or(e.Original, e)}
 }
 
-// Widen returns an event's record with all the other keys of a state, which it leaves as they are.
-// A reducer that has said Unwatched is told that those are all. It may be given some absent keys too.
-func Widen(e *timeline.Entry, state map[string][]byte, unwatched bool, absent ...string) *timeline.Entry {
-	keys := slices.AppendSeq(slices.Clone(absent), maps.Keys(state))
-	for _, c := range e.Changes {
-		keys = append(keys, c.Key)
-	}
-	if unwatched {
-		keys = append(keys, reducer.AllKeys)
-	}
-	slices.Sort(keys)
-	wide := Rekey(e, slices.Compact(keys))
-	for i := 0; i < len(wide.Changes) && wide != e; i++ {
-		key := wide.Changes[i].Key
-		wide.Changes[i] = *cmp.Or(e.Change(key), &history.Change{Key: key, Before: state[key], After: state[key]})
-	}
-	return wide
-}
-
 // keysWith returns an event's keys for a reducer's call.
 func keysWith(e *timeline.Entry, before []Value) []history.Change {
 	keys := make([]history.Change, len(before))
@@ -282,47 +253,50 @@ func keysWith(e *timeline.Entry, before []Value) []history.Change {
 	return keys
 }
 
-func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
+// runKeyed completes a result that has its record and inputs.
+func (r *Replayer) runKeyed(result Result) (Result, error) {
+	e, before, said := result.Record, result.Before, new(reach)
 	keys := keysWith(e, before)
-	var reach reach
-	understood, err := r.call(e, keys, &reach)
-	rejectedAlike := err == nil && reach.threw && !changedFrom(e, before) // a replica may reject it too
+	understood, err := r.call(e, keys, said)
+	result.said = *said
+	rejectedAlike := err == nil && said.threw && !changedFrom(e, before) // a replica may reject it too
 	if !understood && (!rejectedAlike || IsLateRejection(e.Record)) {
-		after := failed(len(before), Rejected)
-		for i := 0; reach.threw && i < len(after); i++ { // a replica that throws is left with these
-			after[i].Seen, after[i].Threw = before[i].Seen, true
+		result = result.failed(Rejected)
+		for i := 0; said.threw && i < len(before); i++ { // a replica that throws is left with these
+			result.After[i].Seen, result.After[i].Threw = before[i].Seen, true
 		}
-		return after, err
+		return result, err
 	}
 	after := make([]Value, len(keys))
 	for i := range keys {
-		after[i].Seen, after[i].Partial, after[i].Confined = keys[i].After, reach.beyond && !reach.threw, reach.confined
-		after[i].Reached, after[i].Unwatched = reach.reached, reach.unwatched
+		after[i].Seen, after[i].Partial, after[i].Confined = keys[i].After, said.beyond && !said.threw, said.confined
 		// Recorded values are canonical, so one that equals a recorded value is too.
 		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
 			continue
 		}
-		var err error
 		if after[i].Seen, err = canonical(e.ID, keys[i].After); err != nil {
-			return nil, err
+			return result, err
 		}
 		after[i].Seen = asStored(e, keys, after[i].Seen, e.Changes[i].After)
 	}
-	if reach.threw {
-		if counts, err := r.throwCounts(e, before, after, reach.beyond); !counts {
-			return slices.Repeat([]Value{{Status: Unsure, Threw: true, Guessed: reach.beyond}}, len(before)), err
+	if said.threw {
+		if counts, err := r.throwCounts(e, before, after, said.beyond); !counts {
+			result.Status, result.After = Unsure, slices.Repeat([]Value{{Status: Unsure, Threw: true, Guessed: said.beyond}}, len(before))
+			result.brokeOff = !said.beyond
+			return result, err
 		}
 	}
 	if slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.After) }) {
 		r.standing.noteReproduced(e)
-	} else if reach.ordered && !r.standing.isHopeless() {
+	} else if said.ordered && !r.standing.isHopeless() {
 		if depends, err := r.dependsOnOrder(e, keys); depends {
 			r.standing.mayFit.Store(true)
-			return failed(len(before), Unsure), err
+			return result.failed(Unsure), err
 		}
 		r.standing.noteFailure(e, keys)
 	}
-	return after, nil
+	result.After = after
+	return result, nil
 }
 
 // asStored returns a replay's canonical value as the event's run would have stored it, given the replay's keys and what that run did store.
@@ -368,13 +342,7 @@ func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value, guess b
 // reach is what a reducer says of how far its answer holds.
 type reach struct {
 	beyond, reached, confined, unwatched, ordered, threw bool
-	others                                               *[]string // nil unless they are wanted
-}
-
-// OtherKeys returns those that a keyed event asks for beside its own, as far as the reducer names them.
-func (r *Replayer) OtherKeys(e *timeline.Entry, before []Value) (others []string, _ error) {
-	_, err := r.call(e, keysWith(e, before), &reach{others: &others})
-	return others, err
+	others                                               []string
 }
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
@@ -383,7 +351,7 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 	event.Repeated = r.repeats
 	if reach != nil {
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
-		event.Reached, event.Unwatched, event.Others = &reach.reached, &reach.unwatched, reach.others
+		event.Reached, event.Unwatched, event.Others = &reach.reached, &reach.unwatched, &reach.others
 	}
 	if r.await != nil {
 		return guard(e.ID, func() error { return r.applyInBatch(event, keys) })

@@ -1,0 +1,83 @@
+package replay
+
+import (
+	"bytes"
+	"cmp"
+
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// Result is what one replay came to. It says how far that holds, also for a record with no keys.
+type Result struct {
+	Record        *timeline.Entry // with the keys that the event was given
+	Before, After []Value         // one for each of those
+	Status        Status
+
+	said     reach
+	brokeOff bool // it threw, and what that left is why it is Unsure
+	hadAll   bool // no key of the state was left out
+	isUnmade bool // it only stands for a replay whose wants are known
+	settled  bool // what it still asks for is known to be absent
+}
+
+func (x Result) failed(status Status) Result {
+	x.Status, x.After = status, failed(len(x.Before), status)
+	return x
+}
+
+// Asks reports whether the event needs a key that it wasn't given. The outcome is then unknown, until Replayer.Fetch has gone on from it.
+func (x Result) Asks() bool {
+	isGuess := x.said.beyond && x.said.threw // which says nothing of other keys, unless it names them
+	return !x.settled && (len(x.said.others) > 0 || x.said.unwatched || !isGuess && (x.said.beyond || x.said.reached))
+}
+
+// HadEnough reports whether more keys could have made no difference: it had them all, or the reducer vouches for that.
+func (x Result) HadEnough() bool { return !x.Asks() && (x.hadAll || x.said.confined) }
+
+// Verdict holds a replay from a record's own inputs against that record. It judges the reducer, so a throw that leaves another outcome is Wrong.
+func (x Result) Verdict() Verdict {
+	switch {
+	case x.Asks():
+		return Unknown
+	case x.brokeOff:
+		return Wrong
+	}
+	return x.onItsKeys()
+}
+
+// onItsKeys is Verdict for a caller that judges the record, and takes the keys which that lists for all that it had to.
+func (x Result) onItsKeys() Verdict {
+	switch {
+	case x.Status == Unsure:
+		return Unknown
+	case x.Status == Rejected:
+		return Wrong
+	}
+	for i := range x.After {
+		if x.departsIn(i) {
+			return Wrong
+		}
+	}
+	return Right
+}
+
+// Departures returns the keys that aren't left as the record has them. One that it doesn't list must be as it was.
+func (x Result) Departures() (keys []string) {
+	record := cmp.Or(x.Record.Original, x.Record)
+	for i, c := range x.Record.Changes {
+		if x.Status != Sure && record.Change(c.Key) != nil || x.Status == Sure && x.departsIn(i) {
+			keys = append(keys, c.Key)
+		}
+	}
+	return keys
+}
+
+func (x Result) departsIn(i int) bool {
+	key, want := x.Record.Changes[i], x.Before[i].Seen
+	if x.Record.Original == nil {
+		want = key.After
+	} else if listed := x.Record.Original.Change(key.Key); listed != nil {
+		want = listed.After
+	}
+	return !bytes.Equal(x.After[i].Seen, want)
+}
