@@ -1,15 +1,15 @@
-# One acknowledged position was `chain`, where two runs met expiry
+# One acknowledged position was `chain`, where retention had begun
 
-**Found by** a model tester, in both runs of one fault schedule with a retention of 20 s. No script or folder was kept. **The cause below gives that very answer, but isn't proved to be the one that it met.**
+**Found by** a model tester, in a fault schedule with a retention of 20 s. A later one, a tester of expiring seams, made it repeat in 9 of 9 runs.
 
-**How it showed.** A `record` with numbered positions was frozen. A successor sent its unacknowledged lines again, and the old one woke and was killed. About 40 s later `bisect` refused one position as `chain`, such as 605 in a log that held 554 to 901. Meanwhile one node had damage in its index, and another was cut off.
+**How it showed.** A log had had a gap, which had expired. A sweeper visited the room while one node was down. That node came back, and for some seconds held records that the others had expired. `bisect` then refused one sound position as `chain`, and withdrew a split that it had just named.
 
-**What didn't repeat it.** About 700 random runs of that story on a fake clock, with cuts, lost indexes, gaps and late spools. Nor did three runs of 200 s on real processes of 98968dba, with flipped bytes in the index, paused nodes and 2,100 verdicts. It isn't [the fork that a read missed](read-misses-a-fork-that-a-verdict-found.md), in which the runs really differ.
+**Cause.** The sweeper stores a link for the life that begins at the floor. A reader's floor can go back, since it takes the earliest that some node can serve. The stored link then lay inside a life that follows a gap, and `firstCut` took any such link for the check that gives the replica's cut. The record there was an event.
 
-**How it was narrowed.** Runs with equal records have equal chains. In 20,000 random states of three such runs on three nodes, with any floors, lags and damage, the log never broke while every hash that a node gave was true. One false hash breaks all that its run supplies. That is a single position if the old run has expired up to 604, and the successor's copies stand in for the rest.
+**Fix.** A link says whether it was made at a floor, and such a one is used only while the floor is there.
 
-**Cause.** A node could give a false hash at a run's floor, in two places. Filing a block that began before the floor ignored a failure to read the floor from the index, and took a zero hash or an earlier floor's. Describing a wholly expired run did the same if the index had refused the floor's write. A store whose index has failed goes on answering until it is restarted, and readers took its hash for a fork.
+**Test.** `TestMarksChangeNoAnswerOnceRetentionBeginsEarlier` lets the floor go back from an event, a check with and without a cut, and a sound and a spoiled restore. Before the fix an event gave `chain`. A check with no cut gave a refusal with the wrong reason under `--since` (`earlier` for `expired`). None of these rooms gave a false culprit or a false `agree`.
 
-**Fix.** A floor that can't be read has no hash (`store.FloorChain`), and readers take a zero hash for unknown, as they did elsewhere. That also covers the zero from a node of 98968dba.
+**Cost.** None.
 
-**Tests.** `TestAFloorThatOneNodeCannotReadBreaksNoChain` gave `chain` at 605 alone before the fix. `TestAFloorThatCannotBeReadGivesNoOtherHash` gave an earlier floor's hash. `TestEqualRunsBreakNoChainHoweverTheyExpire` has the random states. None goes from a damaged file to a verdict.
+**The first fix missed it.** About 700 random runs on a fake clock, and three on real processes, didn't repeat the first sighting: none had a sweeper's marks under a floor that went back. That search found another way to the same answer. A node whose index had failed could give a false hash at a run's floor, which readers took for a fork. A floor that can't be read now has no hash (`store.FloorChain`). Its tests are `TestAFloorThatOneNodeCannotReadBreaksNoChain`, `TestAFloorThatCannotBeReadGivesNoOtherHash` and `TestEqualRunsBreakNoChainHoweverTheyExpire`.

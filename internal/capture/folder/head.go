@@ -147,7 +147,7 @@ func (f *Folder) head(ctx context.Context, room string, vouched func(status) boo
 	if err != nil {
 		return head, err
 	}
-	v, err := f.look(ctx, room)
+	v, err := f.look(source.Under(ctx, source.Head{}), room) // whatever head its caller has had
 	switch {
 	case err != nil:
 		return head, err
@@ -163,6 +163,7 @@ func (f *Folder) head(ctx context.Context, room string, vouched func(status) boo
 		head.Logs = append(head.Logs, log)
 	}
 	succession.DescribeLists(&head, v.logs)
+	head.Numbering = &v
 	return head, nil
 }
 

@@ -57,6 +57,7 @@ func (f *Folder) resolve(room string, replicas ...string) view {
 }
 
 // look is resolve with the logs settled, having looked for new commits if they don't reach as far as the ranges.
+// It fails if their records have moved since the head that the caller is under.
 func (f *Folder) look(ctx context.Context, room string, ranges ...source.Range) (view, error) {
 	v := f.settled(ctx, room)
 	if slices.ContainsFunc(ranges, func(r source.Range) bool {
@@ -67,6 +68,11 @@ func (f *Folder) look(ctx context.Context, room string, ranges ...source.Range) 
 			return v, err
 		}
 		v = f.settled(ctx, room)
+	}
+	if then, isUnder := source.NumberingOf(ctx).(*view); isUnder && then.folder == f && then.room == room && then.changes != v.changes {
+		if moved := succession.Moved(then.logs, v.logs); len(moved) > 0 {
+			return v, source.Moved(moved...)
+		}
 	}
 	return v, ctx.Err()
 }

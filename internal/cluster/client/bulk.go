@@ -60,5 +60,5 @@ func outlastOutage(ctx context.Context, read func() error) error {
 }
 
 func outOfReach(err error) bool {
-	return errors.Is(err, source.ErrUnavailable) || lacksOnly(err, source.Unavailable)
+	return errors.Is(err, source.ErrUnavailable) || lacksOnly(err, source.Unavailable) && !errors.Is(err, source.ErrRearranged)
 }

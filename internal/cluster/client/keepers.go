@@ -70,6 +70,7 @@ func (c *Client) lookFromStart(ctx context.Context, room string) (*view, error) 
 			if !alone || !c.keepers.due(node) {
 				continue
 			}
+			ctx := source.Under(ctx, source.Head{Numbering: &numbering{view: v}})
 			if _, err = c.Checkpoint(ctx, room, log.Replica, log.Expired); err == nil {
 				_, err = c.Blocks(ctx, room, source.Range{Replica: log.Replica, From: pos, To: pos})
 			}

@@ -104,7 +104,9 @@ func grow(room *timeline.Room, known []Link, version uint64, sized bool) (*Fores
 	f := &Forest{Room: room, Recalled: map[string][]Recollection{}, logs: map[string][]*Life{}}
 	links := make(map[history.Place]Link, len(known))
 	for _, link := range known {
-		links[link.Begins] = link
+		if log, err := room.Log(link.Begins.Replica); !link.AtFloor || err == nil && log.Expired == link.Begins.Pos {
+			links[link.Begins] = link
+		}
 	}
 	for _, log := range room.Logs {
 		lives, err := livesOf(log, links)

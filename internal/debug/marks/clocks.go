@@ -21,15 +21,6 @@ func Clocks(ctx context.Context, src source.Source, room string) func(*timeline.
 	}
 }
 
-// holds reports whether a log is the one that was read as far as the anchor.
-func (a Anchor) holds(l *timeline.Log) bool {
-	if a.Epoch == l.Epoch && a.Pos != l.End {
-		return true
-	}
-	chain, err := l.ChainAt(a.Pos)
-	return err == nil && chain == a.Chain
-}
-
 // Clock returns a log's clock, for the sweeper to add to. It must not pass the log's anchor.
 func (b *Book) Clock(replica string) *timeline.Clock {
 	if b.Clocks == nil {

@@ -78,7 +78,10 @@ func followByHead(ctx context.Context, src Source, room string, sequels []Sequel
 			ranges = append(ranges, Range{s.Replica, s.From, s.Next() - 1})
 		}
 	}
-	spans, err := src.Read(ctx, room, ranges)
+	spans, err := src.Read(Under(ctx, head), room, ranges)
+	if errors.Is(err, ErrRearranged) {
+		return ErrNotPlain
+	}
 	for i := range sequels {
 		sequels[i].Fill(spans)
 	}
