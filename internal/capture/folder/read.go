@@ -38,6 +38,9 @@ type view struct {
 	changes int // the folder's, at the time
 }
 
+// IsOutdated implements source.Numbering. A folder fails the reads of a view whose records have moved.
+func (view) IsOutdated() bool { return false }
+
 // resolve returns a room's logs, or only the named ones, as of the commits that have been read.
 func (f *Folder) resolve(room string, replicas ...string) view {
 	f.mu.Lock()

@@ -12,7 +12,12 @@ import (
 type numbering struct {
 	view  *view                // which gave the head
 	alike atomic.Pointer[view] // the last that was found to number the records as it does
+
+	outdated atomic.Bool
 }
+
+// IsOutdated implements source.Numbering.
+func (n *numbering) IsOutdated() bool { return n.outdated.Load() }
 
 // keepNumbering has a read that is under a head go by a newer view only if no record has moved in that.
 // Otherwise it goes by the head's own, which serves for as long as the runs stay on the same nodes.
@@ -30,6 +35,7 @@ func keepNumbering(ctx context.Context, room string, try func(*view) error) func
 			n.alike.Store(v)
 			return try(v)
 		}
+		n.outdated.Store(true)
 		if err := try(n.view); err == nil || ctx.Err() != nil {
 			return err
 		}

@@ -21,7 +21,10 @@ func Moved(ranges ...Range) error {
 }
 
 // Numbering is how a head's source had laid out the room's runs. Only that source can read it. One whose records never move has none.
-type Numbering any
+type Numbering interface {
+	// IsOutdated reports whether a read has found that records have moved since, and has served them as they were.
+	IsOutdated() bool
+}
 
 type numberingKey struct{}
 
@@ -31,4 +34,7 @@ func Under(ctx context.Context, head Head) context.Context {
 }
 
 // NumberingOf returns that of the head which a read is Under, or nil.
-func NumberingOf(ctx context.Context) Numbering { return ctx.Value(numberingKey{}) }
+func NumberingOf(ctx context.Context) Numbering {
+	numbering, _ := ctx.Value(numberingKey{}).(Numbering)
+	return numbering
+}
