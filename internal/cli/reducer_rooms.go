@@ -29,6 +29,7 @@ func addRoomReducerFlags(cmd *cobra.Command, app *App) *roomReducerFlags {
 		r.commands[prefix] = command
 		return nil
 	})
+	cmd.Flags().Lookup("build-cmd").Usage += "; PREFIX=BUILD=COMMAND is only for the rooms of that --room-cmd"
 	return r
 }
 
@@ -36,13 +37,31 @@ func (r *roomReducerFlags) prefixes() []string { return slices.Sorted(maps.Keys(
 
 // of returns a room's reducer: that of its longest prefix, which sorts last.
 func (r *roomReducerFlags) of(room string) *reducerFlags {
-	flags := *r.others
+	flags, longest := *r.others, ""
 	for _, prefix := range r.prefixes() {
 		if strings.HasPrefix(room, prefix) {
-			flags.command, flags.builds = r.commands[prefix], nil
+			flags.command, longest = r.commands[prefix], prefix
 		}
 	}
+	flags.builds = r.buildsUnder(longest)
 	return &flags
+}
+
+// buildsUnder returns each BUILD=COMMAND for the rooms of a prefix. One that was given for that prefix replaces the one for all rooms.
+func (r *roomReducerFlags) buildsUnder(prefix string) []string {
+	var general, own []string
+	for _, text := range r.others.builds {
+		if first, rest, _ := strings.Cut(text, "="); r.commands[first] == "" {
+			general = append(general, text)
+		} else if first == prefix {
+			own = append(own, rest)
+		}
+	}
+	for _, text := range own {
+		build, _, _ := strings.Cut(text, "=")
+		general = slices.DeleteFunc(general, func(other string) bool { return strings.HasPrefix(other, build+"=") })
+	}
+	return append(general, own...)
 }
 
 // withAll gives work all the reducers, by prefix, for sweeping. It starts no process by itself.

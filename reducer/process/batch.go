@@ -2,7 +2,6 @@ package process
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,28 +12,14 @@ import (
 const leastBatch = 2
 
 // ApplyAll implements reducer.Batcher. It writes all the requests to one copy before their answers come.
-// Once that has failed it asks one at a time, which ties any failure to its event.
-// Calls that are Repeated are shared out among all the copies.
+// Once that has failed it asks one at a time, which ties any failure to its event. So it does with Repeated calls, which take the copies in turn.
 func (r *Reducer) ApplyAll(calls []*reducer.Call) {
-	if len(calls) == 0 || !calls[0].Event.Repeated || !r.takesBatches() {
-		r.applyOnOne(calls)
-		return
-	}
-	r.StartAll()
-	var shares sync.WaitGroup
-	for share := range slices.Chunk(calls, (len(calls)+maxCopies-1)/maxCopies) {
-		shares.Go(func() { r.applyOnOne(share) })
-	}
-	shares.Wait()
-}
-
-func (r *Reducer) applyOnOne(calls []*reducer.Call) {
 	var failure error
 	for i, call := range calls {
 		switch {
 		case failure != nil:
 			call.Err = failure
-		case len(calls)-i >= leastBatch && r.takesBatches() && r.applyBatch(calls[i:]):
+		case len(calls)-i >= leastBatch && !call.Event.Repeated && r.takesBatches() && r.applyBatch(calls[i:]):
 			return
 		default:
 			call.Err = r.Apply(call.Event, call.Keys)
@@ -69,7 +54,7 @@ func (r *Reducer) applyBatch(calls []*reducer.Call) bool {
 			requests = appendRequest(requests, call.Event, call.Keys)
 		}
 	}
-	err := r.withCopy(calls[0].Event.Repeated, func(c *child, _ patience) error { return c.applyAll(requests, calls) })
+	err := r.withCopy(false, func(c *child, _ patience) error { return c.applyAll(requests, calls) })
 	if err == nil { // or else they may still be being written
 		*memory = requests
 		requestMemory.Put(memory)

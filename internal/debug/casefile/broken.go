@@ -31,21 +31,19 @@ func (c *Case) requireFault(ctx context.Context, r, broken reducer.Reducer, prov
 		return err
 	}
 	defer t.replayer.Close()
-	shown, itsSide := t.showsFault()
+	shown, sides := t.showsFault()
 	proved.Replayed += t.replayer.Calls()
 	if !shown {
 		recheck.Fixed, recheck.Fix = nil, "the broken command doesn't show the case's fault, so nothing says that this reducer mends it: run it as the faulty replica did, with its build and its environment"
 	}
-	if t.err != nil || itsSide == nil {
+	if t.err != nil || sides == nil {
 		return t.err
 	}
 	if t, err = c.newTrial(ctx, r, recheck.Original); err != nil {
 		return err
 	}
 	defer t.replayer.Close()
-	if t.gives(itsSide) {
-		recheck.Fixed, recheck.Fix = new(false), "this reducer gives the same outcome as the broken command"
-	}
+	recheck.conclude(t.qualify(t.betweenBuilds(sides, c.Meant)))
 	proved.Replayed += t.replayer.Calls()
 	return t.err
 }
@@ -57,8 +55,8 @@ func wasShownByReplay(c *report.Culprit) bool {
 }
 
 // showsFault reports whether the trial's reducer has the culprit's fault. One build can give only one side of a dispute between two.
-// Its record of the event is then returned, as the outcome that a fix must not give.
-func (t *trial) showsFault() (shown bool, itsSide *timeline.Entry) {
+// The event's records are then returned, with its own first.
+func (t *trial) showsFault() (shown bool, itsOwnFirst []*timeline.Entry) {
 	switch t.culprit.Kind {
 	case report.Misapplied, report.Duplicate:
 		return slices.ContainsFunc(t.at(t.claim.At[1].Replica, t.claim.At[1].Pos), t.gives), nil
@@ -70,7 +68,7 @@ func (t *trial) showsFault() (shown bool, itsSide *timeline.Entry) {
 		if _, sides := t.compareRecords(records); sides[changed] || t.varies() {
 			return true, nil
 		} else if i := slices.IndexFunc(records, t.gives); i >= 0 && !t.culprit.Nondeterministic {
-			return true, records[i]
+			return true, slices.Concat(records[i:], records[:i])
 		}
 	case report.Skipped, report.Drift:
 	}

@@ -1,12 +1,17 @@
 package casefile
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/reducer"
 )
 
@@ -62,6 +67,68 @@ func TestTheFixOfADisputeMustDepartFromTheBrokenBuild(t *testing.T) {
 	Equal(t, "against itself", c.against(one).fixedBy(t, one), "false")
 	Equal(t, "against a stranger", c.against(setsTo("3")).fixedBy(t, one), "unknown")
 	Equal(t, "against the other", c.against(other).fixedBy(t, one), "true")
+	Equal(t, "a third outcome", c.against(other).fixedBy(t, setsTo("4")), "false")
+}
+
+// expecting is a source whose cluster has expectations.
+type expecting struct {
+	*memory.Source
+	list protocol.Expectations
+}
+
+func (e expecting) Expectations(context.Context) (protocol.Expectations, time.Time, error) {
+	return e.list, time.Now(), nil
+}
+
+func TestTheFixOfADisputeGivesAllThatTheOtherBuildRecorded(t *testing.T) {
+	const before = `{"draft":true,"tags":["a"],"votes":0}`
+	old, broken := setsTo(`{"tags":["a"],"votes":-1}`), setsTo(`{"edited":1,"tags":["A"],"votes":1}`)
+	logs := [][]history.Record{logOf(old, reducer.Map{"k": []byte(before)}, "1"), logOf(broken, reducer.Map{"k": []byte(before)}, "1")}
+	logs[0][0].Extra, logs[1][0].Extra = &history.Extra{Build: "v1"}, &history.Extra{Build: "v2"}
+	src, each := load(t, logs), reducer.ByBuild{Default: old.reducer(), Builds: map[string]reducer.Reducer{"v2": broken.reducer()}}
+	report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "room", Reducer: each}))
+	fixedBy := func(r reducer.Reducer, expected ...protocol.Expectation) (fixed string) {
+		Check(Decode(t.Context(), Must(Encode(t.Context(), expecting{src, expected}, report, each)), func(c *Case) error {
+			fixed = (&savedCase{c, broken.reducer()}).fixedUnder(t, r)
+			return nil
+		}))
+		return fixed
+	}
+	for value, want := range map[string]string{
+		`{"edited":1,"tags":["a"],"votes":-1}`:              "true",
+		`{"edits":1,"tags":["a"],"votes":1}`:                "false",
+		`{"edited":1,"tags":["a"]}`:                         "false",
+		`{"edited":1,"tags":["a","a"],"votes":-1}`:          "false",
+		`{"draft":true,"edited":1,"tags":["a"],"votes":-1}`: "false",
+		`{"edited":1,"tags":["A"],"votes":-1}`:              "false",
+	} {
+		Equal(t, value, fixedBy(setsTo(value).reducer()), want)
+	}
+	beside := reducer.ByBuild{Default: setsTo(`{"edited":1,"tags":["a"],"votes":-1}`).reducer(), Builds: map[string]reducer.Reducer{"v1": old.reducer()}}
+	Equal(t, "a fix beside the old build's reducer", fixedBy(beside), "true")
+
+	capitals, meant := setsTo(`{"edited":1,"tags":["A"],"votes":-1}`).reducer(), protocol.Expectation{Build: "v2", Path: "k.tags", Until: time.Now().Add(time.Hour).Unix()}
+	Equal(t, "a change that is meant", fixedBy(capitals, meant), "true")
+	Equal(t, "the bug beside it", fixedBy(setsTo(`{"tags":["A"],"votes":1}`).reducer(), meant), "false")
+	for what, spoil := range map[string]func(*protocol.Expectation){
+		"withdrawn":       func(e *protocol.Expectation) { e.Withdrawn = true },
+		"another build's": func(e *protocol.Expectation) { e.Build = "v3" },
+		"another room's":  func(e *protocol.Expectation) { e.Prefix = "other/" },
+	} {
+		e := meant
+		spoil(&e)
+		Equal(t, what, fixedBy(capitals, e), "false")
+	}
+}
+
+func TestAThirdHashOfAWholeStateSaysNothingOfADisputesFix(t *testing.T) {
+	one, other := setsTo("5"), setsTo("2")
+	logs := [][]history.Record{wholeLogOf(one, "1"), wholeLogOf(other, "1")}
+	c, _ := roundTrip(t, load(t, logs), wholly(setsTo("3")))
+	c.broken = wholly(other)
+	Equal(t, "the other side's", c.fixedUnder(t, wholly(one)), "true")
+	Equal(t, "the broken one's", c.fixedUnder(t, wholly(other)), "false")
+	Equal(t, "a third", c.fixedUnder(t, wholly(setsTo("4"))), "unknown")
 }
 
 func TestACaseOfTwoOutcomesShowsItsFaultByItself(t *testing.T) {

@@ -8,6 +8,7 @@
 //	report    the original one, without large values, or those of its outcomes, which the records give again
 //	expected  for a misapplied event, the hash of its keys as they should have been
 //	lasting   the same, for the lasting split
+//	meant     for a dispute, the room's expectations
 //
 // # Checking a fix
 //
@@ -16,8 +17,8 @@
 //
 // To show a `misapplied` or a `duplicate`, --broken-cmd must give what the faulty replica recorded. For an `order` or a `content` it
 // must give two different results. For a `disputed` it must give two outcomes or, unless the split is `nondeterministic`, one
-// side's record, which the fix must then not give. If a case has a lasting split too, the command must show both: `--incident`
-// writes a case of one.
+// side's record. The fix must then give the other side's value at every path that this one recorded, but for those that were
+// expected to differ. If a case has a lasting split too, the command must show both: `--incident` writes a case of one.
 //
 // `--check-fix` exits 0 or 1 only from replays whose outcomes are known. Otherwise it exits 2: the reducer uses a key that the
 // records don't list, goes by the order of an object's fields, or needs a state that the case doesn't hold. So it does in place of
@@ -36,6 +37,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/archive"
+	rules "example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -49,6 +51,7 @@ type Case struct {
 	Expected history.StateHash `json:"expected,omitzero"`
 	// Lasting is nil in a case that was written before it was kept.
 	Lasting *history.StateHash `json:"lasting,omitempty"`
+	Meant   rules.Set          `json:"meant,omitempty"`
 
 	src source.Source
 }

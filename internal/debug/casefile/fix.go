@@ -41,21 +41,22 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.
 		worth, why = t.twoSides()
 	case report.Skipped, report.Drift:
 	}
-	if t.varies() {
-		worth, why = unmended, "from the same inputs, this reducer still gives different outcomes"
-	}
-	if t.watch.reached {
-		worth, why = untestable, "this reducer uses a key that the case's records don't list, so its outcome is unknown"+recordAgain
-	}
-	if t.watch.swayed && worth == mended {
-		worth, why = untestable, "this reducer answers otherwise when it is given more keys than the case's records list"+recordAgain
-	}
-	if recheck.Fix = why; worth != untestable {
-		fixed := worth == mended
-		recheck.Fixed = &fixed
-	}
+	recheck.conclude(t.qualify(worth, why))
 	proved.Replayed += t.replayer.Calls()
 	return t.err
+}
+
+// qualify takes back what some replays seemed to show, if the reducer varies or has gone beyond the case's keys.
+func (t *trial) qualify(worth int, why string) (int, string) {
+	switch varies := t.varies(); {
+	case t.watch.reached:
+		return untestable, "this reducer uses a key that the case's records don't list, so its outcome is unknown" + recordAgain
+	case varies:
+		return unmended, "from the same inputs, this reducer still gives different outcomes"
+	case t.watch.swayed && worth == mended:
+		return untestable, "this reducer answers otherwise when it is given more keys than the case's records list" + recordAgain
+	}
+	return worth, why
 }
 
 // misapplied starts from the proof's state, as the expected values did. That has the keys which a faulty build missed.

@@ -66,17 +66,22 @@ func wholly(r rule) function {
 	}
 }
 
+func wholeLogOf(r rule, order string) []history.Record {
+	log := logOf(r, reducer.Map{"k": []byte("1")}, order)
+	for i := range log {
+		record := &log[i]
+		c := record.Changes[0]
+		record.Changes[0] = history.Change{Key: history.WholeKey, Before: fmt.Appendf(nil, "%q", c.Before), After: fmt.Appendf(nil, "%q", c.After)}
+		record.Extra = &history.Extra{Whole: true}
+	}
+	log[0].Extra.Snapshot = []byte("1")
+	return log
+}
+
 func wholeCaseOf(t *testing.T, r rule, orders ...string) *savedCase {
 	logs := make([][]history.Record, len(orders))
 	for i, order := range orders {
-		logs[i] = logOf(r, reducer.Map{"k": []byte("1")}, order)
-		for j := range logs[i] {
-			record := &logs[i][j]
-			c := record.Changes[0]
-			record.Changes[0] = history.Change{Key: history.WholeKey, Before: fmt.Appendf(nil, "%q", c.Before), After: fmt.Appendf(nil, "%q", c.After)}
-			record.Extra = &history.Extra{Whole: true}
-		}
-		logs[i][0].Extra.Snapshot = []byte("1")
+		logs[i] = wholeLogOf(r, order)
 	}
 	c, _ := roundTrip(t, load(t, logs), wholly(r))
 	return c

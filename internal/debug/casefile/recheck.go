@@ -89,6 +89,12 @@ func (r *Recheck) worth() int {
 	return unmended
 }
 
+func (r *Recheck) conclude(worth int, why string) {
+	if r.Fixed, r.Fix = nil, why; worth != untestable {
+		r.Fixed = new(worth == mended)
+	}
+}
+
 // recheck is Recheck for one of the case's splits. It has only a report if records are missing.
 func (c *Case) recheck(ctx context.Context, r, broken reducer.Reducer, culprit *report.Culprit, expected *history.StateHash) (*report.Report, *Recheck, error) {
 	original := &c.Report

@@ -148,7 +148,7 @@ func (t *trial) varies() bool {
 func (t *trial) variesFrom(from proof.State, e *timeline.Entry) bool {
 	var repeated replay.Repetition
 	if t.err == nil {
-		repeated, t.err = from.Repeat(t.replayer, e, time.Now().Add(replay.RepeatFor))
+		repeated, t.err = from.Repeat(t.replayer, e, time.Time{})
 	}
 	return repeated.Varied
 }

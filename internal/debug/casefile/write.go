@@ -60,6 +60,7 @@ func Encode(ctx context.Context, src source.Source, report *report.Report, r red
 	if err != nil {
 		return nil, err
 	}
+	c.Meant = meantIn(ctx, src, report)
 	plan := archive.Plan{Room: report.Room, Head: head}
 	plan.Head.Members, plan.Head.Window = nil, nil
 	if plan.Attachment, err = json.Marshal(c); err != nil {

@@ -14,12 +14,12 @@ import (
 func (k Kind) RestsOnOutcomes() bool { return k == Misapplied || k == Disputed || k == Order }
 
 // Repeat replays each of a claim's records many times from one input, since a reducer that gives two outcomes proves nothing.
+// However slow the reducer is, each gets all its replays.
 // It returns the repetition of the first that varies, or else of the first that can be replayed: the one at fault, if any is.
 func (c *Claim) Repeat(room *timeline.Room, replayer *replay.Replayer) (first replay.Repetition, err error) {
 	if !c.Kind.RestsOnOutcomes() {
 		return first, nil
 	}
-	deadline := time.Now().Add(replay.RepeatFor)
 	for i, at := range []history.Place{c.At[1], c.At[0], c.WithAt[1], c.WithAt[0]} {
 		e, err := ReadIfKept(room, at)
 		if err != nil {
@@ -31,7 +31,7 @@ func (c *Claim) Repeat(room *timeline.Room, replayer *replay.Replayer) (first re
 		if i == 0 && c.Kind == Misapplied {
 			from = c.Start(e)
 		}
-		done, err := from.Repeat(replayer, e, deadline)
+		done, err := from.Repeat(replayer, e, time.Time{})
 		if done.Varied || err != nil {
 			return done, err
 		} else if first.Times == 0 {

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,7 +10,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/reducer"
 )
 
 // A reducer may give two outcomes from one input, as when it goes by a map's order. One replay then proves nothing.
@@ -17,7 +17,9 @@ const (
 	// Repeats is how often an event is replayed to find that out. It misses an outcome with odds of one in eight twice in 10,000 times.
 	// A process may keep to one order, so a command's repeats go to eight copies of it. Those miss one of two equally likely orders once in 128 times.
 	Repeats = 64
-	// RepeatFor is how long the repeats of one culprit may take. Each event gets two all the same.
+	// round is how many are under way at once: one for each copy, so that a slow reducer costs an eighth of the wait.
+	round = 8
+	// RepeatFor is how long a search among many events for one that varies may take. Each event gets a round all the same.
 	RepeatFor = 2 * time.Second
 )
 
@@ -26,6 +28,8 @@ type Repetition struct {
 	Times  int  // zero if the input couldn't be worked out
 	Varied bool // the last replay differed from the others
 }
+
+func (r Repetition) isComplete() bool { return r.Varied || r.Times == Repeats }
 
 // repetitions remembers each input's, so that a query gets one answer for it.
 type repetitions struct {
@@ -43,7 +47,8 @@ func (r *Replayer) TakeAsVarying(id history.ID) {
 	r.repetitions.anyVaried.Store(true)
 }
 
-// Repeat replays an event on one value for each of its keys, until two outcomes differ, it has done so Repeats times, or a deadline has passed.
+// Repeat replays an event on one value for each of its keys, until two outcomes differ or it has done so Repeats times.
+// Only a caller that convicts and clears nobody by the result may give a deadline. That ends it after a round.
 func (r *Replayer) Repeat(e *timeline.Entry, before []Value, deadline time.Time) (done Repetition, err error) {
 	if _, varies := r.repetitions.varying.Load(e.ID); varies {
 		return Repetition{Varied: true}, nil
@@ -54,21 +59,18 @@ func (r *Replayer) Repeat(e *timeline.Entry, before []Value, deadline time.Time)
 	}
 	input := inputOf(fmt.Appendf(nil, "%q %q %s", e.ID, e.MarkedBuild(), e.Payload), keys)
 	if known, ok := r.repetitions.byInput.Load(input); ok {
-		return known.(Repetition), nil
+		if done := known.(Repetition); done.isComplete() || !deadline.IsZero() {
+			return done, nil
+		}
 	}
-	replay := func(r *Replayer) (history.StateHash, error) { return r.outcomeOf(e, slices.Clone(keys)) }
-	_, inBatches := r.reducer.(reducer.Batcher)
 	if e.Whole() {
 		state, known, err := r.State(before[0])
 		if !known || err != nil {
 			return done, err
 		}
-		inBatches = false
-		replay = func(r *Replayer) (history.StateHash, error) {
-			return r.wholeOutcomeOf(e, WholeValue(before[0].Seen, state))
-		}
+		keys = []history.Change{{Key: history.WholeKey, Before: state, After: state}, {Key: HashKey}}
 	}
-	if done, err = r.repeat(replay, inBatches, deadline); err != nil {
+	if done, err = r.repeat(e, keys, deadline); err != nil {
 		return Repetition{}, err
 	}
 	r.repetitions.byInput.Store(input, done)
@@ -78,44 +80,34 @@ func (r *Replayer) Repeat(e *timeline.Entry, before []Value, deadline time.Time)
 	return done, nil
 }
 
-// repeat makes no batch that would end past the deadline, at the pace of the last.
-func (r *Replayer) repeat(replay func(*Replayer) (history.StateHash, error), inBatches bool, deadline time.Time) (done Repetition, _ error) {
+func (r *Replayer) repeat(e *timeline.Entry, keys []history.Change, deadline time.Time) (done Repetition, _ error) {
 	var outcomes [Repeats]history.StateHash
 	var failures [Repeats]error
-	for batch := 1; done.Times < Repeats && (done.Times < 2 || !time.Now().After(deadline)); {
-		began, first := time.Now(), done.Times
-		r.Together(batch, func(r *Replayer, _, i int) { outcomes[first+i], failures[first+i] = replay(r) })
-		for i := first; i < first+batch; i++ {
-			if done = (Repetition{Times: i + 1, Varied: outcomes[i] != outcomes[0]}); done.Varied || failures[i] != nil {
-				return done, failures[i]
-			}
+	for first := 0; first < Repeats && (first == 0 || deadline.IsZero() || time.Now().Before(deadline)); first += round {
+		var replays sync.WaitGroup
+		for i := first; i < first+round; i++ {
+			replays.Go(func() { outcomes[i], failures[i] = r.outcomeOf(e, slices.Clone(keys)) })
 		}
-		if inBatches {
-			each := max(time.Since(began)/time.Duration(batch), 1)
-			batch = int(max(1, min(time.Until(deadline)/each, time.Duration(Repeats-done.Times))))
+		replays.Wait()
+		for i := first; i < first+round; i++ {
+			if done = (Repetition{Times: i + 1, Varied: outcomes[i] != outcomes[0]}); done.Varied || failures[i] != nil {
+				return done, cmp.Or(failures[first : first+round]...)
+			}
 		}
 	}
 	return done, nil
 }
 
-// outcomeOf is the digest of one call of the reducer, and zero for a rejection.
+// outcomeOf is the digest of one call of the reducer, and zero for a rejection. Of a whole state only the product's hash counts.
+// No held state is used, since all of those may lie in one process.
 func (r *Replayer) outcomeOf(e *timeline.Entry, keys []history.Change) (history.StateHash, error) {
 	r.Count(1)
-	repeating := &Replayer{memory: r.memory, repeats: true, await: r.await}
+	repeating := &Replayer{memory: r.memory, repeats: true}
 	if understood, err := repeating.call(e, keys, new(reach)); !understood {
 		return history.StateHash{}, err
 	}
+	if e.Whole() {
+		keys = keys[1:]
+	}
 	return digest(keys, nil), nil
-}
-
-// wholeOutcomeOf is outcomeOf for a whole state, of which the product's hash is all that counts.
-func (r *Replayer) wholeOutcomeOf(e *timeline.Entry, before Value) (history.StateHash, error) {
-	apart := New(r.reducer)
-	apart.repeats = true
-	defer func() {
-		apart.Close()
-		r.Count(apart.Calls())
-	}()
-	after, err := apart.ApplyWhole(before, e)
-	return history.KeyHash(history.WholeKey, after.Seen), err
 }

@@ -96,7 +96,7 @@ func TestAReportLeadsToItsEventItsKeysAndItsCase(t *testing.T) {
 
 	_, question, _ := strings.Cut(s.incidents("")[0].URL, "?")
 	saved := filepath.Join(t.TempDir(), "case")
-	Check(os.WriteFile(saved, []byte(pages["case?"+question]), 0o600))
+	Check(os.WriteFile(saved, []byte(pages[linkTo(pages["bisect?"+question], "case?")]), 0o600))
 	const doubles = `while read -r line; do echo '{"after":{"likes":{"count":7}},"confined":true}'; done`
 	command(t, 0, "", "bisect", "--check-fix", "--broken-cmd", doubles, "--local", saved)
 	s = startServe(t, "--local", saved)

@@ -17,7 +17,8 @@ import (
 type differences struct {
 	roomName
 	Replicas []string     `json:"replicas"`
-	Events   uint64       `json:"events"` // in the cut
+	At       []string     `json:"at,omitempty"` // the bounds of the cut, unless it is the present
+	Events   uint64       `json:"events"`       // in the cut
 	Keys     []difference `json:"keys"`
 	// Incomplete says why more keys may differ than those that are listed.
 	Incomplete string   `json:"incomplete,omitempty"`
@@ -51,7 +52,7 @@ func (s *Server) diff(r *http.Request) (answer, error) {
 		return nil, err
 	}
 	query := inspect.StateQuery{Keys: r.URL.Query()["key"]}
-	found := differences{roomName: roomName{cut.Room}, Replicas: cut.Replicas, Keys: []difference{}}
+	found := differences{roomName: roomName{cut.Room}, Replicas: cut.Replicas, At: r.URL.Query()["at"], Keys: []difference{}}
 	var keys []inspect.Difference
 	var points []*inspect.Point
 	err = s.Ask(r.Context(), cut.Room, func(ctx context.Context, asker *ask.Asker) (err error) {
@@ -80,6 +81,7 @@ func (s *Server) diff(r *http.Request) (answer, error) {
 type diffPage struct {
 	differences
 	Cut      string
+	Present  string // the address of the same question with no bounds
 	Rows     []diffRow
 	MoreKeys int
 }
@@ -89,8 +91,10 @@ type diffRow struct {
 	First, Second render.Excerpt
 }
 
-func (found differences) page(*http.Request) (view, error) {
-	page := diffPage{differences: found, Cut: render.Count(found.Events, "event"), MoreKeys: max(len(found.Keys)-mostKeys, 0)}
+func (found differences) page(r *http.Request) (view, error) {
+	unbounded := r.URL.Query()
+	unbounded.Del("at")
+	page := diffPage{differences: found, Present: "diff?" + unbounded.Encode(), Cut: render.Count(found.Events, "event"), MoreKeys: max(len(found.Keys)-mostKeys, 0)}
 	for _, key := range found.Keys[:len(found.Keys)-page.MoreKeys] {
 		first, second := render.Contrast(key.Values[found.Replicas[0]], key.Values[found.Replicas[1]], valueWidth)
 		page.Rows = append(page.Rows, diffRow{key, first, second})

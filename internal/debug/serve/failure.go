@@ -39,6 +39,7 @@ var (
 	errOtherHost   = &failure{http.StatusForbidden, "Not by this name", "this server isn't known by that host name", "Whoever runs splitpoint serve can name it with --public-url."}
 	errMaskedCase  = &failure{http.StatusForbidden, "No case here", "a case holds values, which this server masks", "Someone with a reader's credential can write it with splitpoint bisect --case."}
 	errCaseNotKept = &failure{http.StatusConflict, "No case here", "the records that remain don't prove this incident, and its case isn't kept", "With splitpoint admin set --keep-cases TIME the nodes keep those of new incidents."}
+	errCaseMovedOn = &failure{http.StatusConflict, "No case here", "the records no longer prove the split that the page showed", "Ask the question again."}
 	errNoPage      = &failure{http.StatusNotFound, "Not found", "there is no such page", ""}
 	errNotListed   = &failure{http.StatusServiceUnavailable, "Still reading", "the list of incidents isn't ready", "Come back in a while. A question about one room can be asked now."}
 	errBusy        = &failure{http.StatusServiceUnavailable, "Busy", "too many questions are under way", "Ask again in a few seconds."}

@@ -2,12 +2,17 @@ package serve_test
 
 import (
 	"fmt"
+	"html"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
 )
 
 func TestANarrowedPageDrawsWhatWasComparedAndWhatIsMissing(t *testing.T) {
@@ -21,7 +26,7 @@ func TestANarrowedPageDrawsWhatWasComparedAndWhatIsMissing(t *testing.T) {
 func TestThePageOfARefusalOffersItsLeadsCase(t *testing.T) {
 	folder := recorded(t, roundOfCounts(0)+`{"room":"r","replica":"a","pos":9,"check":{"state":{}}}`+"\n")
 	s := startServe(t, "--local", folder)
-	s.get("bisect?room=r", http.StatusOK, `refused.*href="case\?room=r"`)
+	s.get("bisect?room=r", http.StatusOK, `refused.*href="case\?room=r&amp;of=u(:|%3A)1`)
 	s.get("case?room=r", http.StatusOK, ".")
 }
 
@@ -59,4 +64,35 @@ func TestASavedAddressKeepsItsEventThoughTheHashesRecurAgain(t *testing.T) {
 	later := startServe(t, "--local", recorded(t, roundOfCounts(0)+roundOfCounts(1)+roundOfCounts(2)))
 	later.get(saved, http.StatusOK, answer)
 	later.get(question, http.StatusOK, `<h1>Replica b misapplied event u:5`)
+}
+
+// linkTo returns the address of a page's first link that starts so.
+func linkTo(page, start string) string {
+	return html.UnescapeString(regexp.MustCompile(`href="(` + regexp.QuoteMeta(start) + `[^"]*)`).FindStringSubmatch(page)[1])
+}
+
+func TestAPagesCaseIsOfTheSplitThatThePageShowed(t *testing.T) {
+	// Once the first round has arrived too, the room's earliest split is another.
+	late := strings.NewReplacer(`"k"`, `"j"`, `"pos":1`, `"pos":2`, `"u:1"`, `"v:1"`).Replace(roundOfCounts(0))
+	then := startServe(t, "--local", recorded(t, strings.ReplaceAll(late, `"pos":2`, `"pos":1`)))
+	address := linkTo(then.get("bisect?room=r", http.StatusOK, `<h1>Replica b misapplied event v:1`), "case?")
+
+	later := startServe(t, "--local", recorded(t, roundOfCounts(0)+strings.ReplaceAll(late, `"payload"`, `"parents":["u:1"],"payload"`)))
+	later.get("bisect?room=r", http.StatusOK, `<h1>Replica b misapplied event u:1`)
+	file := filepath.Join(t.TempDir(), "case")
+	Check(os.WriteFile(file, []byte(later.get(address, http.StatusOK, ".")), 0o600))
+	if said := command(t, 1, "", "bisect", "--local", file); !strings.Contains(said, "replica b misapplied event v:1") {
+		t.Errorf("the case says:\n%s", said)
+	}
+
+	startServe(t, "--local", recorded(t, roundOfCounts(0))).get(address, http.StatusConflict, "no longer")
+}
+
+func TestTheKeysOfAnEarlierCutAreNotShownAsThePresent(t *testing.T) {
+	s := startServe(t, "--local", recorded(t, roundOfCounts(0)+roundOfCounts(1)))
+	report := s.get("bisect?room=r&until=b:1", http.StatusOK, "keys that differed")
+	address := linkTo(report, "diff?")
+	s.get("api/v1/"+address, http.StatusOK, `"at":\["b:1"\]`)
+	page := s.get(address, http.StatusOK, `<h1>Replicas a and b differed in 1 key at b:1</h1>`)
+	s.get(linkTo(page, "diff?"), http.StatusOK, `<h1>Replicas a and b differ in 1 key</h1>`)
 }

@@ -1,18 +1,15 @@
 package serve
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 
 	"example.com/splitpoint/internal/debug/ask"
-	"example.com/splitpoint/internal/debug/casefile"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -82,60 +79,12 @@ func (found bisected) page(*http.Request) (view, error) {
 			v.Next = append(v.Next, step)
 		}
 	}
-	call := found.question.Call()
-	asJSON := render.Step{Why: "JSON", Address: "." + apiRoot + call.Address()}
+	asJSON := render.Step{Why: "JSON", Address: "." + apiRoot + found.question.Call().Address()}
 	sourceIsCase := v.Case != nil && !found.isKept
 	if v.HasCase() && !sourceIsCase && !v.Masked {
-		call.Verb = "case"
+		call := found.question.CaseCall(verdict.IncidentNameOf(splitOfCase(&v)))
 		links = append(links, render.Step{Why: "download the case", Address: call.Address()})
 	}
 	title, body, err := v.Fragment(slices.Concat(links, found.links, []render.Step{asJSON}))
 	return view{Template: "report", Title: title, Data: body}, err
-}
-
-// download is an answer that is a file.
-type download struct {
-	name    string
-	content []byte
-}
-
-var unfitForFileName = regexp.MustCompile(`[^A-Za-z0-9]+`)
-
-func (s *Server) caseFile(r *http.Request) (answer, error) {
-	if s.MaskValues {
-		return nil, errMaskedCase
-	}
-	q, err := ask.ParseQuestion(r.URL.Query())
-	if err != nil {
-		return nil, err
-	}
-	var v *render.Verdict
-	var content []byte
-	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) (err error) {
-		v, err = asker.Bisect(ctx, q)
-		switch {
-		case err != nil || !v.HasCase():
-		case v.Case != nil:
-			err = ask.WrongCallf("the source is a case already")
-		default:
-			content, err = casefile.Encode(ctx, asker.Source, v.ForCase(), asker.Reducer)
-		}
-		return err
-	})
-	kept := s.Annals.Outlived(r.Context(), q, v, err)
-	switch {
-	case kept != nil && kept.Kept.HasCase():
-		content, err = s.Annals.Case(r.Context(), kept.Kept)
-	case kept != nil:
-		err = errCaseNotKept
-	case err == nil && v.Reason == source.Erased:
-		err = source.ErrErased
-	case err == nil && content == nil:
-		err = ask.ErrNoCulprit
-	}
-	if err == nil && s.Annals != nil {
-		s.Annals.NoteExport(r.Context(), q.Room)
-	}
-	stem := strings.Trim(unfitForFileName.ReplaceAllString(q.Room, "-"), "-")
-	return download{fmt.Sprintf("%.100s.case", cmp.Or(stem, "room")), content}, err
 }

@@ -51,6 +51,20 @@ func ParseIncidentName(text string) (name IncidentName, err error) {
 	return name, nil
 }
 
+// IncidentNameOf returns a split's.
+func IncidentNameOf(c *report.Culprit) IncidentName {
+	name := IncidentName{Tag: IncidentTag(c.Replica, c.Time)}
+	if c.ID != nil {
+		name.Event = *c.ID
+	} else if c.Between != nil {
+		name.Pos = c.Between[1]
+	}
+	return name
+}
+
+// Is reports whether a split is the one that is named, and still has the same replica at fault.
+func (n IncidentName) Is(c *report.Culprit) bool { return n.Fits(c) && (n.Tag == "" || n.tags(c)) }
+
 // IsZero reports whether no incident is named.
 func (n IncidentName) IsZero() bool { return n == IncidentName{} }
 

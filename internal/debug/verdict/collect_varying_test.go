@@ -5,7 +5,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -73,11 +76,7 @@ func TestTwoOutcomesFromOneInputAreTheFinding(t *testing.T) {
 }
 
 func TestTwoOutcomesOfAWholeStateAreTheFinding(t *testing.T) {
-	p, a, b := newPlay()
-	p.rule, a.whole, b.whole = tossing(2, -1), true, true
-	b.apply(a.make("x+1"), a.make("y+1"))
-	b.botch(a.make("x?"), "x+100")
-	p.wantWhateverTheLuck(t, "disputed a:3 [*]", "disputed a:3 true")
+	tossedWholeState().wantWhateverTheLuck(t, "disputed a:3 [*]", "disputed a:3 true")
 }
 
 func TestTwoOutcomesAreTheFindingWhereEventsCrossed(t *testing.T) {
@@ -105,4 +104,69 @@ func TestABlamedReplicasEventWasReplayedManyTimes(t *testing.T) {
 	r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
 	Equal(t, "the replays", r.Culprit.Evidence.Replays, replay.Repeats)
 	Equal(t, "whether they are counted", r.Replayed >= replay.Repeats, true)
+}
+
+// oneProcess keeps all its held states in a copy of the reducer that has one outcome, as a command does for a lone caller.
+type oneProcess struct {
+	reducer.Reducer
+	keeper reducer.Reducer
+}
+
+func (o oneProcess) Load(_ string, state []byte) (reducer.Held, error) {
+	return &keptState{o.keeper, state}, nil
+}
+
+type keptState struct {
+	keeper reducer.Reducer
+	state  []byte
+}
+
+func (k *keptState) Apply(events ...reducer.Event) (hashes [][]byte, _ error) {
+	for _, event := range events {
+		keys := []history.Change{{Key: history.WholeKey, Before: k.state, After: k.state}, {Key: replay.HashKey}}
+		if err := k.keeper.Apply(event, keys); err != nil {
+			return nil, err
+		}
+		k.state, hashes = keys[0].After, append(hashes, keys[1].After)
+	}
+	return hashes, nil
+}
+
+func (k *keptState) Save() ([]byte, error) { return k.state, nil }
+
+func (*keptState) Close() {}
+
+func tossedWholeState() *play {
+	p, a, b := newPlay()
+	p.rule, a.whole, b.whole = tossing(2, -1), true, true
+	b.apply(a.make("x+1"), a.make("y+1"))
+	b.botch(a.make("x?"), "x+100")
+	return p
+}
+
+func wantNobodyBlamed(t *testing.T, p *play, r reducer.Reducer) {
+	t.Helper()
+	c := ask(t, p.capture(), verdict.Query{Reducer: r}).Culprit
+	Equal(t, "the culprit", fmt.Sprintf("%s %s %q %t", c.Kind, c.ID, c.Replica, c.Nondeterministic), `disputed a:3 "" true`)
+}
+
+func TestRepeatsUseNoHeldState(t *testing.T) {
+	p := tossedWholeState()
+	keeper := tossedWholeState().reducer()
+	p.rule = tossing(2, 0)
+	wantNobodyBlamed(t, p, oneProcess{p.reducer(), keeper})
+}
+
+func TestASlowReducerGetsAllItsRepeatsBeforeAReplicaIsBlamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := tossedWholeState()
+		toss := tossing(50, 0)
+		p.rule = func(event reducer.Event, state reducer.State) error {
+			if event.Repeated {
+				time.Sleep(3 * time.Second)
+			}
+			return toss(event, state)
+		}
+		wantNobodyBlamed(t, p, p.reducer())
+	})
 }
