@@ -23,13 +23,18 @@ const (
 	// RejectedEarlier is a rejection that was recorded once the values which it had read had changed.
 	// Only stored records have it: the Node package now records a rejection before that.
 	RejectedEarlier
+	WithNulls // it may have met a collection's member that is null, which the record has as absent
 )
 
 // LateRejectionMark is how RejectedEarlier is stored.
 const LateRejectionMark = "(rejected earlier)"
 
 // caveatMarks has each caveat's mark, in the order of their bits.
-var caveatMarks = [...]string{"(with dates)", "(with classes)", "(with conversions)", "(with shared objects)", LateRejectionMark}
+var caveatMarks = [...]string{"(with dates)", "(with classes)", "(with conversions)", "(with shared objects)", LateRejectionMark, "(with nulls)"}
+
+// orderMark begins the first mark, which says in what order the replica held the fields that the record has sorted.
+// Only the reducer command reads it. It is no caveat, since that command then gives the record.
+const orderMark = "(in order "
 
 // Has reports whether any of some caveats is among these.
 func (c Caveats) Has(some Caveats) bool { return c&some != 0 }
@@ -41,6 +46,12 @@ func ParseBuild(marked string) (build string, caveats Caveats) {
 			build, caveats = ParseBuild(strings.TrimSuffix(rest, " "))
 			return cmp.Or(build, DefaultBuild), caveats | 1<<bit
 		}
+	}
+	if !strings.HasSuffix(marked, ")") {
+		return marked, 0
+	}
+	if at := strings.LastIndexByte(marked, '('); at >= 0 && strings.HasPrefix(marked[at:], orderMark) {
+		return cmp.Or(strings.TrimSuffix(marked[:at], " "), DefaultBuild), 0
 	}
 	return marked, 0
 }

@@ -11,9 +11,11 @@ func TestAStoredBuildGivesItsNameAndItsCaveats(t *testing.T) {
 		build   string
 		caveats history.Caveats
 	}{
-		"":                                   {"kv", 0},
-		"v1 (beta)":                          {"v1 (beta)", 0},
-		"(with dates) v1":                    {"(with dates) v1", 0},
+		"":                   {"kv", 0},
+		"v1 (beta)":          {"v1 (beta)", 0},
+		"(with dates) v1":    {"(with dates) v1", 0},
+		"(in order 1x9:1.0)": {"kv", 0},
+		"v1 (in order 1x9:1.0 k2:,1.0) (with nulls)": {"v1", history.WithNulls},
 		"v1 (with dates)":                    {"v1", history.WithDates},
 		"v1 (with shared objects)":           {"v1", history.WithSharedObjects},
 		"(with classes) (with conversions)":  {"kv", history.WithClasses | history.WithConversions},
