@@ -311,7 +311,8 @@ func TestBounds(t *testing.T) {
 			state r a --at a:9 => 3 6-9
 			export r --until a:9 => 3 6-9`},
 		"an old gap": {"a: x1-38 \n b: x1-4 x5~ x6-8 check x9-40", `
-			diff r a b => 0 no key differs
+			diff r a b => 3 5-5 \(gap\)
+			state r b => 0 "count":40\}
 			state r b --at a:8 => 0 "count":8\}`},
 		"logs that began in a running room": {"a: y1-3_ x1-5_ y4 x6-20 \n b: y1-4_ x1-10_ x11-20", `
 			diff r a b => 3 ^[^{]*running room

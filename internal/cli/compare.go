@@ -24,7 +24,8 @@ rooms or those whose names start with PREFIX. It doesn't matter whether the
 replicas agree. With a mended build that finds every room which a bug has damaged.
 With a candidate build it shows, before the deploy, what that would do otherwise.
 
-It prints a line a room. It exits 1 if any differs, or else 3 if any is refused.`,
+It prints a line a room. It exits 1 if any differs, or else 3 if any is refused,
+if some may be unlisted, or if no event was compared.`,
 		Example: `  splitpoint compare doc- --reducer-cmd ./mended --since 2026-03-01T00:00:00Z
   splitpoint compare --build v1.9 --json | jq -r 'select(.outcome == "differs").room'
   splitpoint compare --local doc-42.split --reducer-cmd ./candidate`,
@@ -85,6 +86,9 @@ func describeComparison(r compare.Result) string {
 	case compare.Refused:
 		return line + ": " + render.Line(r.Detail)
 	case compare.Reproduced:
+		if r.Empty {
+			line += ", with no event to compare"
+		}
 		return line
 	}
 	line += fmt.Sprintf(": first at event %s, position %d of %s, build %s", render.Name(r.First.String()), r.Pos, render.Name(r.Replica), render.Name(r.Build))
@@ -101,13 +105,17 @@ func (c *compareCall) sumUp(took time.Duration) error {
 	reproduced, differing, refused := c.outcomes[compare.Reproduced], c.outcomes[compare.Differs], c.outcomes[compare.Refused]
 	fmt.Fprintf(c.app.Stderr, "%s: %d reproduced, %d not, %d refused. %s took %s, in %v.\n", render.Count(reproduced+differing+refused, "room"),
 		reproduced, differing, refused, render.Count(c.work.Records, "record"), render.Count(c.work.Replays, "replay"), took.Round(time.Millisecond))
+	if c.work.Unlisted != nil {
+		c.app.printNotes([]string{"there may be more rooms, which count as refused: " + c.work.Unlisted.Error()})
+	}
+	if c.work.Records == 0 {
+		c.app.printNotes([]string{"no event was compared, so this says nothing of the reducer: check the prefix, the build and the bounds"})
+	}
 	switch {
 	case differing > 0:
 		return exitSplit
-	case refused > 0:
+	case refused > 0 || c.work.Unlisted != nil || c.work.Records == 0:
 		return exitRefused
-	case c.work.Records == 0:
-		c.app.printNotes([]string{"no event was compared, so this says nothing of the reducer: check the prefix, the build and the bounds"})
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func TestCompare(t *testing.T) {
 		"a fault before --since":    {"a: x1-4 x5! x6-9", "--since T6", reproduced},
 		"a fault after --until":     {"a: x1-4 x5! x6-9", "--until T4", reproduced},
 		"a fault at both bounds":    {"a: x1-4 x5! x6-9", "--since T5 --until T5", `1 "first":"x:5"`},
-		"another build's fault":     {"a: x1-4 x5!", "--build v2", reproduced + ".*no event was compared"},
+		"another build's fault":     {"a: x1-4 x5!", "--build v2", `3 "outcome":"reproduced","empty":true.*no event was compared`},
 		"a gap":                     {"a: x1-9 \n b: x1-4 x5~ x6-9", "", `3 "outcome":"refused","reason":"gap","missing":\[{"replica":"b","from":5,"to":5`},
 		"a gap before --since":      {"a: x1-4 x5~ x6-9", "--since T7", reproduced},
 		"a gap beside a fault":      {"a: x1-2 x3~ x4 x5!", "", `1 "first":"x:5".*"reason":"gap"`},
@@ -40,7 +40,7 @@ func TestCompare(t *testing.T) {
 		"a member with no log":      {"a: x1-9 members=a,z", "", `3 "replica":"z"`},
 		"an expired start":          {"a: x1-9 expire=4", "", reproduced},
 		"a room that has expired":   {"a: x1-8 expire=8", "", `3 "reason":"expired"`},
-		"a prefix that has no room": {"a: x1!", "z", `0 ^0 rooms.*no event was compared`},
+		"a prefix that has no room": {"a: x1!", "z", `3 ^0 rooms.*no event was compared`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			newShell(t, newCounters(c.room)).expect("compare --json " + c.args + " => " + c.want)

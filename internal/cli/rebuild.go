@@ -11,8 +11,8 @@ import (
 	"example.com/splitpoint/internal/debug/rebuild"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/replay"
-	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -60,8 +60,11 @@ func (app *App) rebuild(ctx context.Context, src source.Source, name string, que
 	bar := app.startProgress("rebuilding")
 	defer bar.Stop()
 	query.Progress = bar.Update
-	err = inspect.Read(source.InBulk(ctx), src, name, func(_ *scope.View, room *timeline.Room) error {
+	span := verdict.Span{Room: name, Replicas: []string{query.Replica}, AtItsEnd: true}
+	err = inspect.ReadCovered(source.InBulk(source.ForQuestion(ctx, nil)), src, span, func(room *timeline.Room, covered *verdict.Coverage) error {
 		if _, err := ask.FindLogs(room, query.Replica); err != nil {
+			return err
+		} else if err := covered.Require(); err != nil {
 			return err
 		}
 		rebuilt, err = rebuild.Replica(room, query)

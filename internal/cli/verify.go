@@ -22,6 +22,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/audit"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -163,6 +164,11 @@ func verifyNode(ctx context.Context, node *wire.Peer) (protocol.Verified, error)
 func verifyRooms(ctx context.Context, w io.Writer, src source.Source, rooms []string) (sound bool, err error) {
 	var records uint64
 	var flaws int
+	if len(rooms) > 1 { // so that a silent recorder costs one wait
+		if src, _, err = source.TakeCensus(ctx, src, time.Now()); err != nil {
+			return false, err
+		}
+	}
 	if len(rooms) == 0 {
 		for room, err := range src.Rooms(ctx) {
 			if errors.Is(err, folder.ErrDamaged) {
@@ -179,6 +185,9 @@ func verifyRooms(ctx context.Context, w io.Writer, src source.Source, rooms []st
 		checked, missing, err := audit.Room(ctx, src, room)
 		if damaged := new(source.MissingError); errors.As(err, &damaged) {
 			missing = append(missing, damaged.Missing...)
+		} else if errors.As(err, new(*ruling.Doubt)) {
+			fmt.Fprintf(w, "room %s: %s\n", render.Name(room), render.Line(err.Error()))
+			flaws++
 		} else if err != nil {
 			return false, fmt.Errorf("room %q: %w", room, err)
 		}

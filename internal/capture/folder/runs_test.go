@@ -74,7 +74,7 @@ func TestALateTailTakesItsPlaceInAFolder(t *testing.T) {
 func describe(t *testing.T, dir string) (text string) {
 	f := Must(folder.Open(dir))
 	log := Must(f.Head(t.Context(), "r")).Logs[0]
-	_, flaws, err := audit.Room(t.Context(), f, "r")
+	_, flaws, err := audit.Records(t.Context(), f, "r")
 	Equal(t, "the flaws", Must(flaws, err), log.Missing)
 	for pos := history.Pos(1); pos <= log.End; pos++ {
 		word := "- "

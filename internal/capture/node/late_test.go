@@ -95,7 +95,7 @@ func TestALateRunDuringAReadBreaksNoChain(t *testing.T) {
 		r.heal()
 		r.flush(middle)
 		Equal(r.T, "the verdict", r.answer(&staleOnce{r.reader, &old}), "misapplied on a")
-		records, flaws, err := audit.Room(r.soon(), &staleOnce{r.reader, &old}, "r")
+		records, flaws, err := audit.Records(r.soon(), &staleOnce{r.reader, &old}, "r")
 		Equal(r.T, "the audit", fmt.Sprint(records, flaws, err), "8 [] <nil>")
 	})
 }

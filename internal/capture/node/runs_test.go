@@ -53,7 +53,7 @@ func (r *rig) expectSound(want string) {
 	defer file.Close()
 	for _, src := range []source.Source{r.reader, file} {
 		log := Must(src.Head(r.soon(), "r")).Logs[0]
-		_, flaws, err := audit.Room(r.soon(), src, "r")
+		_, flaws, err := audit.Records(r.soon(), src, "r")
 		Check(err)
 		Equal(r.T, "the flaws", fmt.Sprint(flaws), fmt.Sprint(Must(r.reader.Head(r.soon(), "r")).Logs[0].Missing))
 		progress := Must(history.Resume(new(history.Origins), history.Checkpoint{}))

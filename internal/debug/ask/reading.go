@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/tap"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -31,6 +32,15 @@ type Cut struct {
 	At       []source.Bound
 }
 
+// span returns the range for which a reading speaks: that of two replicas that don't differ, or the end of one. A state at a bound needs none.
+func (c Cut) span() (_ verdict.Span, speaksForOne bool) {
+	span := verdict.Span{Room: c.Room, Replicas: c.Replicas, AtItsEnd: len(c.Replicas) == 1}
+	if len(c.At) > 0 {
+		span.Until = c.At[0] // the cut lies within each bound
+	}
+	return span, !span.AtItsEnd || len(c.At) == 0
+}
+
 // ReadAt brings a cut's replicas to its events, and reads there. What was read may come with an error that says what it lacks.
 func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.Point) ([]T, error)) (found []T, points []*inspect.Point, err error) {
 	readWith := func(replayer *replay.Replayer, room *timeline.Room) (found []T, points []*inspect.Point, err error) {
@@ -44,14 +54,25 @@ func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.
 		return found, points, err
 	}
 	replayer := replay.ForReading(a.Reducer)
-	err = inspect.Read(ctx, a.Source, cut.Room, func(_ *scope.View, room *timeline.Room) (err error) {
+	readIn := func(room *timeline.Room) (err error) {
 		if found, points, err = readWith(replayer, room); err != nil && replayer.SkippedARepeat() { // a later hash may show that it was applied
 			if again, at, failure := readWith(replay.New(a.Reducer), room); failure == nil {
 				found, points, err = again, at, nil
 			}
 		}
 		return err
-	})
+	}
+	ctx = source.ForQuestion(ctx, a.Waiting)
+	if span, speaksForOne := cut.span(); speaksForOne {
+		err = inspect.ReadCovered(ctx, a.Source, span, func(room *timeline.Room, covered *verdict.Coverage) error {
+			if err := readIn(room); err != nil || !span.AtItsEnd && len(found) > 0 { // a difference stands, whatever is missing
+				return err
+			}
+			return covered.Require()
+		})
+	} else {
+		err = inspect.Read(ctx, a.Source, cut.Room, func(_ *scope.View, room *timeline.Room) error { return readIn(room) })
+	}
 	tap.Note("reading", found, err)
 	return found, points, err
 }

@@ -13,11 +13,13 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
-const pageSize = 1 << 16
+const pageSize, cacheBytes = 1 << 16, 16 << 20
 
 // page is a range of records, and what reading it showed.
 type page struct {
@@ -26,9 +28,42 @@ type page struct {
 	flaws       []source.Missing
 }
 
-// Room returns the number of records that it found sound, and the ranges that
-// are missing or don't lie on their log's chain.
+// Room returns the number of records that it found sound, and the ranges that are missing or don't lie on their log's chain.
+// Where records may be missing at no place that it can name, it also fails with a *ruling.Doubt.
 func Room(ctx context.Context, src source.Source, room string) (records uint64, flaws []source.Missing, err error) {
+	var doubt *ruling.Doubt
+	err = scope.Read(ctx, src, scope.Request{Room: room}, func(v *scope.View) error {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop() // ends the reading ahead
+		covered, err := verdict.Cover(ctx, src, v, verdict.Span{Room: room, CacheBytes: cacheBytes})
+		if err == nil {
+			doubt, err = covered.Doubt()
+		}
+		return err
+	})
+	if lacking, is := errors.AsType[*source.MissingError](err); is { // the records say how far the damage reaches
+		doubt = ruling.ForMissing(lacking.Missing)
+	} else if err != nil {
+		return 0, nil, err
+	}
+	if records, flaws, err = Records(ctx, src, room); err != nil || doubt == nil {
+		return records, flaws, err
+	} else if len(doubt.Missing) == 0 {
+		return records, flaws, doubt
+	}
+	for _, m := range doubt.Missing {
+		hasIt := func(f source.Missing) bool {
+			return f.Replica == m.Replica && f.From <= m.From && m.From <= max(f.From, f.To)
+		}
+		if m.Reason != source.Expired && !slices.ContainsFunc(flaws, hasIt) {
+			flaws = append(flaws, m)
+		}
+	}
+	return records, scope.Sort(flaws), nil
+}
+
+// Records is Room, for what is saved. It leaves out what may follow the logs, or lie between their runs.
+func Records(ctx context.Context, src source.Source, room string) (records uint64, flaws []source.Missing, err error) {
 	head, err := src.Head(ctx, room)
 	if err != nil {
 		return 0, nil, err
@@ -53,7 +88,7 @@ func Room(ctx context.Context, src source.Source, room string) (records uint64, 
 		if rearranged, err := source.Rearranged(ctx, src, room, log, found); err != nil {
 			return records, flaws, err
 		} else if rearranged {
-			return Room(ctx, src, room)
+			return Records(ctx, src, room)
 		}
 		flaws = slices.Concat(flaws, log.Missing, scope.UndoneRuns(log), found)
 	}

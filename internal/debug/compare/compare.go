@@ -19,8 +19,8 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/scope"
-	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
@@ -49,6 +49,8 @@ const (
 type Result struct {
 	Room    string  `json:"room"`
 	Outcome Outcome `json:"outcome"`
+	// Empty says of a room that is reproduced that it has no event in the range, and so says nothing of the reducer.
+	Empty bool `json:"empty,omitempty"`
 	// First has no saved event that differs among its causal ancestors. The next four fields are of a record of it that differs.
 	First   *history.ID `json:"first,omitempty"`
 	Replica string      `json:"replica,omitempty"`
@@ -61,8 +63,12 @@ type Result struct {
 	Detail  string           `json:"detail,omitempty"`
 }
 
-// Work is what a comparison took.
-type Work struct{ Records, Replays int64 }
+// Work is what a comparison took, and what it couldn't take in.
+type Work struct {
+	Records, Replays int64
+	// Unlisted says why there may be rooms that got no result, or is nil. Those count as refused.
+	Unlisted error
+}
 
 // roomSteps is a room's share of the progress.
 const roomSteps = 1 << 10
@@ -84,6 +90,10 @@ func Rooms(ctx context.Context, src source.Source, q Query, yield func(Result) e
 	defer working.Wait()
 	ctx, stop := context.WithCancelCause(source.InBulk(ctx))
 	defer stop(nil)
+	src, unlisted, err := source.TakeCensus(ctx, src, q.Since.Time)
+	if err != nil {
+		return Work{}, err
+	}
 	names, err := roomsUnder(ctx, src, q.Prefix)
 	if err != nil {
 		return Work{}, err
@@ -114,7 +124,7 @@ func Rooms(ctx context.Context, src source.Source, q Query, yield func(Result) e
 			err = context.Cause(ctx)
 		}
 	}
-	return Work{r.records.Load(), r.replays.Load()}, err
+	return Work{r.records.Load(), r.replays.Load(), unlisted}, err
 }
 
 func roomsUnder(ctx context.Context, src source.Source, prefix string) (names []string, _ error) {
@@ -140,9 +150,9 @@ func (r *run) compare(ctx context.Context, name string) (Result, error) {
 	}
 	defer func() { advance(roomSteps - steps.Load()) }()
 	result := Result{Room: name, Outcome: Reproduced}
-	err := inspect.Read(ctx, r.src, name, func(_ *scope.View, room *timeline.Room) error {
+	err := scope.Read(ctx, r.src, scope.Request{Room: name, MayBeUnheard: scope.UnknownReplica}, func(v *scope.View) error {
 		x = newExamination(r, advance)
-		return x.examine(ctx, room)
+		return x.examine(ctx, v, name)
 	})
 	if x != nil {
 		r.records.Add(x.records.Load())
@@ -152,13 +162,17 @@ func (r *run) compare(ctx context.Context, name string) (Result, error) {
 	if err != nil && ctx.Err() == nil {
 		err = result.noteRefusal(err)
 	}
+	result.Empty = result.Outcome == Reproduced && x != nil && x.records.Load() == 0
 	return result, err
 }
 
 // noteRefusal says why not all of the room was compared. It returns any error that is no refusal.
 func (r *Result) noteRefusal(err error) error {
 	lacking, lacksRanges := errors.AsType[*source.MissingError](err)
+	doubt, isDoubted := errors.AsType[*ruling.Doubt](err)
 	switch {
+	case isDoubted:
+		r.Reason, r.Missing = doubt.Reason, report.ListMissing(doubt.Missing)
 	case lacksRanges:
 		r.Reason, r.Missing = source.Gravest(lacking.Missing).Reason, report.ListMissing(lacking.Missing)
 	case errors.Is(err, errUnknown):

@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -49,32 +50,57 @@ func newExamination(r *run, advance func(steps int64)) *examination {
 }
 
 // examine fails with a refusal if some of the range can't be compared. What it has found stands all the same.
-func (x *examination) examine(ctx context.Context, room *timeline.Room) error {
+func (x *examination) examine(ctx context.Context, v *scope.View, name string) error {
 	defer x.replayer.Close()
-	room.CacheBytes, x.seed = cacheBytes, xxh3.HashString(room.Name)
-	listings, err := inspect.ListAll(room, x.Since, x.Until)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop() // ends the reading ahead
+	covered, err := verdict.Cover(ctx, x.src, v, verdict.Span{Room: name, Since: x.Since, Until: x.Until, CacheBytes: cacheBytes})
 	if err != nil {
 		return err
 	}
-	var ranges []timeline.Skimmed
-	var missing []source.Missing
-	for _, l := range listings {
-		missing = append(missing, l.Missing()...)
-		for _, r := range l.Ranges() {
-			ranges = append(ranges, x.skimming(l.Log(), r))
+	room := covered.Room
+	if expired := scope.AllExpired(room.Head().Logs...); covered.Bounds.Since.IsZero() && len(expired) > 0 {
+		return inspect.Lacking(expired)
+	}
+	var lacking error
+	if doubt, err := covered.Doubt(); err != nil {
+		return err
+	} else if doubt != nil {
+		lacking = doubt
+	}
+	ranges, err := x.rangesIn(covered)
+	if err != nil || len(ranges) == 0 {
+		return cmp.Or(err, lacking)
+	}
+	x.seed = xxh3.HashString(name)
+	x.forest = sync.OnceValues(func() (*lineage.Forest, error) {
+		if len(covered.Lives) > 0 {
+			return covered.Forest, nil
 		}
-	}
-	if len(ranges) == 0 {
-		return inspect.Lacking(missing)
-	}
-	room = ranges[0].Log.Room // which may be newer
-	x.forest = sync.OnceValues(func() (*lineage.Forest, error) { return lineage.Trace(room) })
+		return lineage.Trace(room) // a room of many gaps is measured without one
+	})
 	unread := x.screen(ctx, room, ranges)
 	x.first, err = x.found.earliest(room)
-	if err = cmp.Or(unread, err, inspect.Lacking(scope.Sort(missing))); err != nil {
+	if err = cmp.Or(unread, err, lacking); err != nil {
 		return err
 	}
 	return x.unknown.firstBeside(room, &x.found, x.first)
+}
+
+func (x *examination) rangesIn(covered *verdict.Coverage) (ranges []timeline.Skimmed, _ error) {
+	for _, l := range covered.Logs {
+		if l.Part == nil { // the bounds can't be read
+			continue
+		}
+		first, err := covered.Bounds.First(l.Log)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range inspect.RangesOf(l.Part, first) {
+			ranges = append(ranges, x.skimming(l.Log, r))
+		}
+	}
+	return ranges, nil
 }
 
 func (x *examination) skimming(log *timeline.Log, r source.Range) timeline.Skimmed {
@@ -159,13 +185,13 @@ func (x *examination) replay(e *timeline.Entry, wants replay.Wants, held *record
 	} else if err != nil {
 		return finding{}, err
 	}
-	switch verdict := result.Verdict(); {
-	case verdict == replay.Wrong:
-		return finding{verdict: verdict, keys: result.Departures()}, nil
-	case verdict == replay.Unknown && e.Whole():
-		return finding{verdict: verdict, why: errNoSnapshot}, nil
-	case verdict == replay.Unknown:
-		return finding{verdict: verdict, why: errGuessed}, nil
+	switch judged := result.Verdict(); {
+	case judged == replay.Wrong:
+		return finding{verdict: judged, keys: result.Departures()}, nil
+	case judged == replay.Unknown && e.Whole():
+		return finding{verdict: judged, why: errNoSnapshot}, nil
+	case judged == replay.Unknown:
+		return finding{verdict: judged, why: errGuessed}, nil
 	case !held.wasAsked:
 		x.sound.add(fingerprint(x.seed, e.Record))
 	default:

@@ -157,6 +157,10 @@ func ListKey(room *timeline.Room, q KeyQuery) (*KeyHistory, error) {
 	for _, replica := range replicas {
 		queries = append(queries, scope.Query{Since: since, Until: until, Replicas: []string{replica}})
 	}
+	room, err := hearTheSilent(room, until, replicas...)
+	if err != nil {
+		return nil, err
+	}
 	ranges, err := scope.Open(room, queries...)
 	if err != nil {
 		return nil, err

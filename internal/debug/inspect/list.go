@@ -25,6 +25,10 @@ type Listing struct {
 // List finds a range in one log.
 func List(room *timeline.Room, replica string, since, until source.Bound) (*Listing, error) {
 	since, until = scope.Defaults(room.Window, since, until)
+	room, err := hearTheSilent(room, until, replica)
+	if err != nil {
+		return nil, err
+	}
 	ranges, err := scope.Open(room, scope.Query{Since: since, Until: until, Replicas: []string{replica}})
 	if err != nil {
 		return nil, err
@@ -36,50 +40,15 @@ func List(room *timeline.Room, replica string, since, until source.Bound) (*List
 	return l, err
 }
 
-// ListAll finds a range in each of a room's logs, for a reader that speaks of all of it. So the Missing of a log that
-// never closed has its unknown end, and a member that was never captured gets a listing with no Log.
-func ListAll(room *timeline.Room, since, until source.Bound) (listings []*Listing, err error) {
-	since, until = scope.Defaults(room.Window, since, until)
-	var silent []string
-	for _, log := range room.Logs {
-		if log.Tail == source.Silent {
-			silent = append(silent, log.Replica)
-		}
+// hearTheSilent has some replicas' recorders save what they hold, if a range has no end and any seems silent. So does one whose rooms wait in its spool.
+func hearTheSilent(room *timeline.Room, until source.Bound, replicas ...string) (*timeline.Room, error) {
+	isSilent := func(l *timeline.Log) bool {
+		return l.Tail == source.Silent && (len(replicas) == 0 || slices.Contains(replicas, l.Replica))
 	}
-	if len(silent) > 0 { // a recorder that has only just connected looks so
-		if room, err = room.Fresh(silent); err != nil {
-			return nil, err
-		}
+	if !until.IsZero() || !slices.ContainsFunc(room.Logs, isSilent) {
+		return room, nil
 	}
-	var replicas []string
-	for _, log := range room.Logs {
-		replicas = append(replicas, log.Replica)
-	}
-	ranges, err := scope.Open(room, scope.Query{Since: since, Until: until, Replicas: replicas})
-	if err != nil {
-		return nil, err
-	}
-	room = ranges[0].Room
-	if expired := scope.AllExpired(room.Head().Logs...); since.IsZero() && len(expired) > 0 {
-		return nil, Lacking(expired)
-	}
-	for _, log := range room.Logs {
-		l, err := listIn(ranges[0], log.Replica, since, until)
-		if err != nil {
-			return nil, err
-		}
-		endIsUnknown := log.Tail == source.Silent || log.Tail == source.Sealed
-		if until.IsZero() && endIsUnknown && l.From <= l.To {
-			l.missing = scope.Sort(append(l.missing, scope.Tail(log, 0)))
-		}
-		listings = append(listings, l)
-	}
-	for _, member := range room.Members {
-		if _, err := Logs(room, member); err != nil {
-			listings = append(listings, &Listing{missing: lacked(err)})
-		}
-	}
-	return listings, nil
+	return room.Fresh(replicas)
 }
 
 // lacked returns the ranges that an error names, if any.
@@ -92,12 +61,6 @@ func lacked(err error) []source.Missing {
 
 // Log returns the log that is listed.
 func (l *Listing) Log() *timeline.Log { return l.log }
-
-// Ranges returns the listed positions, in order. Some may be Missing.
-func (l *Listing) Ranges() []source.Range { return l.ranges }
-
-// Missing returns what the range is known to lack before it is read.
-func (l *Listing) Missing() []source.Missing { return l.missing }
 
 func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Listing, error) {
 	log, err := bounds.Room.Log(replica)
@@ -114,14 +77,7 @@ func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Li
 	}
 	l := &Listing{From: first, To: part.Last(), log: log, open: until.IsZero()}
 	l.missing = scope.Sort(slices.Concat(part.Missing, scope.SealedEnds(log.Log, first-pauseAt(since), l.To)))
-	for _, r := range slices.Concat([]source.Range{{To: part.Stop}}, part.Again) {
-		r.From = max(r.From, first)
-		if n := len(l.ranges); n > 0 && l.ranges[n-1].To+1 == r.From {
-			l.ranges[n-1].To = r.To
-		} else if r.From <= r.To {
-			l.ranges = append(l.ranges, r)
-		}
-	}
+	l.ranges = RangesOf(part, first)
 	if log.Expired > 0 && first == log.Expired+1 && since.Replica != replica {
 		l.Notes = append(l.Notes, fmt.Sprintf("positions up to %d are no longer kept", log.Expired))
 	}
@@ -135,6 +91,19 @@ func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Li
 	}
 	l.Notes = append(l.Notes, runNotes(log, first, part.Last()+pauseAt(until), part.Open)...)
 	return l, nil
+}
+
+// RangesOf returns the positions of a log's part from some first one on, in order. Some may be missing.
+func RangesOf(part *scope.Part, first history.Pos) (ranges []source.Range) {
+	for _, r := range slices.Concat([]source.Range{{To: part.Stop}}, part.Again) {
+		r.From = max(r.From, first)
+		if n := len(ranges); n > 0 && ranges[n-1].To+1 == r.From {
+			ranges[n-1].To = r.To
+		} else if r.From <= r.To {
+			ranges = append(ranges, r)
+		}
+	}
+	return ranges
 }
 
 // pauseAt is 1 for a time, which takes in some of the pause between two records, and 0 for any other bound.

@@ -27,6 +27,7 @@ import (
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -43,6 +44,28 @@ func Read(ctx context.Context, src source.Source, name string, work func(*scope.
 	})
 }
 
+// ReadCovered is Read, for a reader that speaks for a span. Its work gets the room once that has been flushed, and what says whether it is whole.
+func ReadCovered(ctx context.Context, src source.Source, span verdict.Span, work func(*timeline.Room, *verdict.Coverage) error) error {
+	span.CacheBytes = cacheBytes
+	return Read(ctx, src, span.Room, func(v *scope.View, room *timeline.Room) error {
+		if _, err := Logs(room, span.Replicas...); err != nil { // which the work meets too, and words
+			return work(room, nil)
+		}
+		ctx, _ := room.Source()
+		covered, err := verdict.Cover(ctx, src, v, span)
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(covered.Room.Logs, func(l *timeline.Log) bool { return len(l.Unproved) > 0 }) {
+			return work(covered.Room, covered)
+		}
+		head, err := v.ProvedHead(ctx)
+		if err != nil {
+			return err
+		}
+		return work(roomAt(ctx, src, span.Room, head), covered)
+	})
+}
+
 // Open opens a room for one look.
 func Open(ctx context.Context, src source.Source, name string) (*timeline.Room, error) {
 	head, err := src.Head(ctx, name)
@@ -52,10 +75,12 @@ func Open(ctx context.Context, src source.Source, name string) (*timeline.Room, 
 	return roomAt(ctx, src, name, head), nil
 }
 
-// roomAt is for one goroutine, which has no use for the large cache that a verdict wants.
+// cacheBytes is for one goroutine, which has no use for the large cache that a verdict wants.
+const cacheBytes = 96 << 20
+
 func roomAt(ctx context.Context, src source.Source, name string, head source.Head) *timeline.Room {
 	room := timeline.At(ctx, src, name, head)
-	room.CacheBytes, room.Clocks = 96<<20, marks.Clocks(ctx, src, name)
+	room.CacheBytes, room.Clocks = cacheBytes, marks.Clocks(ctx, src, name)
 	return room
 }
 

@@ -31,22 +31,17 @@ type leg struct {
 }
 
 func findPath(room *timeline.Room, q Query) (*path, error) {
-	room, err := room.Fresh([]string{q.Replica})
+	log, err := room.Log(q.Replica)
 	if err != nil {
 		return nil, err
 	}
-	listing, err := inspect.List(room, q.Replica, source.Bound{}, source.Bound{})
-	if err != nil {
-		return nil, err
-	}
-	log := listing.Log()
 	bounds, err := scope.New(log.Room, scope.Query{Since: q.Since, Replicas: []string{q.Replica}})
 	if err != nil {
 		return nil, err
 	} else if len(bounds.Unread) > 0 {
 		return nil, inspect.Lacking(bounds.Unread)
 	}
-	p := &path{end: history.Place{Replica: log.Replica, Pos: log.End}, notes: listing.Notes}
+	p := &path{end: history.Place{Replica: log.Replica, Pos: log.End}}
 	if p.forest, err = bounds.Lineages(); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,112 @@
+package verdict
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.com/splitpoint/internal/debug/facts"
+	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// A reader that says "reproduced", "whole" or "no key differs", or gives a replica's present state, speaks for a range as an
+// agreement does. So it takes the same flush, measure and roll call, and leaves out only the pass. No reader has its own.
+
+// Span is what a reader speaks for.
+type Span struct {
+	Room         string
+	Replicas     []string // all the room's, if empty
+	Since, Until Bound
+	// AtItsEnd is for one replica, in place of bounds. The reader follows its lineage, and speaks only for nothing having come after that.
+	AtItsEnd   bool
+	CacheBytes int // for the records that the reader keeps
+}
+
+// Coverage is a span as it falls on a room's logs, once they have been flushed.
+type Coverage struct {
+	*facts.Extent
+	in       *inquiry
+	atItsEnd bool
+}
+
+// Cover measures a span, within a scope.Read.
+func Cover(ctx context.Context, src source.Source, v *scope.View, span Span) (*Coverage, error) {
+	in := newInquiry(ctx, src, Query{Room: span.Room, Replicas: span.Replicas, Since: span.Since, Until: span.Until})
+	in.view, in.cacheBytes = v, span.CacheBytes
+	c := &Coverage{in: in, atItsEnd: span.AtItsEnd}
+	if span.Until.IsZero() {
+		err := c.measure(v.FreshHead(ctx, in.Replicas))
+		if err != nil || len(in.Replicas) == 0 || span.AtItsEnd {
+			return c, err
+		}
+	} else if err := c.measure(v.Head(ctx)); err != nil {
+		return c, err
+	}
+	awaited := slices.Concat(c.Silent(), c.Live)
+	if slices.ContainsFunc(c.Missing, c.IsComing) {
+		awaited = append(awaited, c.Replicas...)
+	}
+	if !slices.ContainsFunc(awaited, func(replica string) bool { return !span.Until.IsZero() || !slices.Contains(in.Replicas, replica) }) {
+		return c, nil
+	}
+	return c, c.measure(v.FreshHead(ctx, slices.Concat(awaited, c.Replicas)))
+}
+
+func (c *Coverage) measure(head source.Head, err error) error {
+	if err != nil {
+		return err
+	}
+	in := c.in
+	if !c.atItsEnd {
+		in.Since, in.Until = scope.Defaults(head.Window, in.Since, in.Until)
+	}
+	for _, l := range head.Logs {
+		if c.atItsEnd && l.Replica == in.Replicas[0] && l.End > l.Expired {
+			in.Since = Bound{Replica: l.Replica, Pos: l.End}
+		}
+	}
+	err = in.measure(head)
+	c.Extent = in.extent
+	return err
+}
+
+// Doubt returns why the saved records may not be all of the span, or nil. It may call the roll.
+// The read must return an error, since that may have it begin again.
+func (c *Coverage) Doubt() (*ruling.Doubt, error) {
+	missing := scope.Sort(slices.Concat(c.Missing, c.Edges))
+	if c.atItsEnd {
+		missing = slices.DeleteFunc(missing, func(m source.Missing) bool { return m.To != 0 || m.Replica != c.Replicas[0] })
+	}
+	if len(missing) > 0 {
+		return c.in.excuseYoungGaps(ruling.ForMissing(missing)), nil
+	}
+	behind, err := c.behind()
+	if err == nil {
+		err = c.in.ruleOutUnheard(ruling.Claim{Agrees: true, Behind: behind})
+	}
+	if doubt, is := errors.AsType[*ruling.Doubt](err); is {
+		return doubt, nil
+	}
+	return nil, err
+}
+
+// Require is Doubt, for a reader that has no more use for one than for a failure.
+func (c *Coverage) Require() error {
+	doubt, err := c.Doubt()
+	if doubt != nil {
+		return doubt
+	}
+	return err
+}
+
+// behind lists the replicas in use that lack events, which hints that they have gone on elsewhere.
+func (c *Coverage) behind() ([]report.Behind, error) {
+	inUse := slices.DeleteFunc(slices.Clone(c.Ends), func(e *facts.End) bool { return !e.InUse })
+	if len(inUse) < 2 {
+		return nil, nil
+	}
+	return (&facts.Facts{Input: c.in.input(), InUse: inUse}).Behind()
+}
