@@ -1,10 +1,12 @@
-import { Changes } from "./changes.js";
-import { isSameJSON, toJSON } from "./json.js";
-import { allKey, Layout } from "./layout.js";
+import { within } from "./bounded.js";
+import { endingOf, type AnyReducer, type Ending, type ImmutableReducer } from "./ending.js";
+import { ImmutableReplay } from "./immutable-replay.js";
+import { toJSON } from "./json.js";
+import { hasNull, isNullMember, Layout, restKey, wholeKey, type Branch, type Part } from "./layout.js";
 import { Log, type LogOptions } from "./log.js";
 import type { Recorder } from "./recorder.js";
-import { rehearse, type ImmutableReducer, type Outcome } from "./rehearsal.js";
 import { View, type Event, type TrackedState } from "./state.js";
+import { Trial } from "./trial.js";
 
 export interface ImmutableLogOptions<Tree> extends Omit<LogOptions, "state" | "ownHash"> {
   /** Gives the state that the replica holds. It isn't called during `reduce`. */
@@ -40,24 +42,26 @@ class TreeView<Tree> extends View {
   entries(): [string, unknown][] {
     return this.layout.entries(this.tree);
   }
+
+  group(values: Branch): unknown[] {
+    return this.layout.group(values);
+  }
 }
 
 /** A log for a state that each event replaces, as under Redux or Immer. */
 export class ImmutableLog<Tree> extends Log {
   readonly #view: TreeView<Tree>;
-  readonly #changes: Changes;
 
   /** It throws if `keys` is malformed. */
   constructor(recorder: Recorder, options: ImmutableLogOptions<Tree>) {
     const view = new TreeView(new Layout(options.keys), options.state);
     super(recorder, { ...options, isImmutable: true, state: () => view, ownHash: () => options.ownHash?.(view.tree) });
     this.#view = view;
-    this.#changes = new Changes(view.layout);
   }
 
   /**
    * Gives `reducer(state, event.payload)`, and records the event. It throws only what that does.
-   * The reducer is first tried on copies of a few keys, so it must have no side effects.
+   * The reducer runs once before that, to show what it reads, so it must have no side effects.
    */
   reduce<Action>(state: Tree, event: Event<Action>, reducer: ImmutableReducer<Tree, Action>): Tree {
     const view = this.#view;
@@ -66,57 +70,97 @@ export class ImmutableLog<Tree> extends Log {
     view.during = { tree: state };
     try {
       this.track(event, (tracked) => {
-        const outcome = orGap(tracked, () => this.#rehearse(tracked, reducer as ImmutableReducer<unknown, unknown>, event.payload));
-        let isExplained = false;
-        try {
-          next = reducer(state, event.payload);
-          view.during = { tree: next };
-          isExplained = orGap(tracked, () => outcome && this.#explains(outcome, tracked, state)) ?? false;
-        } finally {
-          if (!isExplained) orGap(tracked, () => { this.#readAll(tracked, state); });
-        }
+        const listing = new Listing(view, tracked, state, reducer as AnyReducer, event.payload);
+        orGap(tracked, () => { listing.begin(); });
+        const ending = endingOf(reducer as AnyReducer, state, event.payload);
+        orGap(tracked, () => { listing.end(ending); });
+        view.during = { tree: (next = ending.next as Tree) };
+        if (ending.thrown) throw ending.thrown.error;
       });
     } finally {
       view.during = outer;
     }
     return next;
   }
+}
 
-  /** It comes before the real run, in which a faulty reducer may change those values in place. */
-  #rehearse(tracked: TrackedState<unknown>, reducer: ImmutableReducer<unknown, unknown>, payload: unknown): Outcome | undefined {
-    const supply = { has: (key: string) => this.#view.get(key) !== undefined, read: (key: string) => tracked.getJSON(key) };
-    const outcome = rehearse(this.#view.layout, supply, reducer, toJSON(payload));
-    if (!outcome) this.#readAll(tracked, this.#view.tree);
-    return outcome;
-  }
-
-  /** Reports whether the real run, from an earlier tree to the present one, did just what its rehearsal did. */
-  #explains(outcome: Outcome, tracked: TrackedState<unknown>, before: Tree): boolean {
-    for (const [key, json] of outcome) if (!isSameJSON(json, tracked.finalJSON(key) ?? "null")) return false;
-    return this.#changes.areAllIn(outcome, before, this.#view.tree);
-  }
-
-  /** Reads all the keys of an earlier tree, and notes those that the present one adds. */
-  #readAll(tracked: TrackedState<unknown>, before: Tree): void {
-    const view = this.#view;
-    const now = view.during;
-    view.during = { tree: before };
-    try {
-      if (!tracked.hasTouched(allKey)) for (const [key] of view.entries()) tracked.get(key);
-    } finally {
-      view.during = now;
-    }
-    tracked.get(allKey);
-    for (const [key] of view.entries()) tracked.noteAbsent(key);
+function orGap(tracked: TrackedState<unknown>, step: () => void): void {
+  try {
+    step();
+  } catch (thrown) {
+    tracked.fail(thrown);
   }
 }
 
-function orGap<Result>(tracked: TrackedState<unknown>, step: () => Result): Result | undefined {
-  try {
-    return step();
-  } catch (thrown) {
-    tracked.fail(thrown);
-    return undefined;
+/** How long a reducer may take without a collection's null members. */
+const patienceMs = 500;
+
+/** Those that took longer. They aren't tried so again. */
+const needNulls = new WeakSet<AnyReducer>();
+
+/** Lists an event's keys. The view has the earlier tree meanwhile. */
+class Listing {
+  /** The parts that are listed as a whole. */
+  readonly #whole = new Set<Part>();
+  #trial: Trial | undefined;
+  /** A collection in which the event may have met a null member. */
+  #withNull: Part | undefined;
+
+  constructor(
+    readonly view: TreeView<unknown>,
+    readonly tracked: TrackedState<unknown>,
+    readonly state: unknown,
+    readonly reducer: AnyReducer,
+    readonly action: unknown,
+  ) {}
+
+  /** It comes before the real run, in which a faulty reducer may change those values in place. */
+  begin(): void {
+    const { view: { layout }, tracked, state } = this;
+    if (layout.rest(state) !== undefined) tracked.get(restKey);
+    try {
+      this.#trial = new Trial(layout, state, this.reducer, this.action);
+    } catch {
+      // With no trial, all is listed.
+    }
+    for (const part of this.#trial?.parts ?? layout.parts) this.#list(part);
+    for (const [part, names] of this.#trial?.members ?? []) {
+      for (const name of names) tracked.get(part.name + name);
+      if ([...names].some((name) => isNullMember(layout.at(state, part), name))) this.#withNull = part;
+    }
+  }
+
+  end(ending: Ending): void {
+    const { view: { layout }, tracked } = this;
+    for (const part of this.#trial?.foretells(ending) ? this.#trial.parts : layout.parts) {
+      this.#list(part);
+      if (part.isCollection) for (const name of Object.keys(layout.at(ending.next, part))) tracked.noteAbsent(part.name + name);
+    }
+    if (layout.rest(ending.next) !== undefined) tracked.noteAbsent(restKey);
+    if (this.#withNull) this.#demandNullsBeAbsent(this.#withNull, ending);
+  }
+
+  #list(part: Part): void {
+    if (this.#whole.has(part)) return;
+    this.#whole.add(part);
+    this.tracked.get(wholeKey(part));
+    if (!part.isCollection) return;
+    const members = this.view.layout.at(this.state, part);
+    for (const [name, value] of Object.entries(members)) this.tracked.listLast(part.name + name, value);
+    if (hasNull(members)) this.#withNull = part;
+  }
+
+  /** A record can't tell a null member from none, so the event must come out the same without it. */
+  #demandNullsBeAbsent(part: Part, { next, thrown }: Ending): void {
+    const { view: { layout }, tracked, reducer } = this;
+    tracked.metNulls = true;
+    const payload = toJSON(this.action);
+    const replay = new ImmutableReplay(layout, reducer, JSON.parse(payload), JSON.parse(tracked.before()) as Branch, "");
+    const ended = needNulls.has(reducer) ? undefined : within(patienceMs, () => replay.run());
+    if (!ended) needNulls.add(reducer);
+    const after = new Map(tracked.keys().map((key) => [key, toJSON(layout.get(next, key))]));
+    if (replay.endAlike({ after, thrown, leavesNull: true }, ended?.result)) return;
+    throw new Error(`the event can't be replayed without the null members of ${JSON.stringify(`${part.name}*`)}, which a record has as absent: delete them, or use false`);
   }
 }
 

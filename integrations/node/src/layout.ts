@@ -4,11 +4,14 @@ export type Branch = Record<string, unknown>;
 /** The key of all that no path covers. */
 export const restKey = "(rest)";
 
+/** A key that is always absent, and says that the others are the entire state. The debugger gives it, and so do v0.6's records. */
+export const allKey = "(all keys)";
+
 /**
- * A key that is always absent, and that a record lists with all the others. It is no mark on the build,
+ * Gives the key that a record lists if it has all of a part. For a collection that key is always absent. It is no mark on the build,
  * since the debugger tries one replica's event on the keys that any has listed.
  */
-export const allKey = "(all keys)";
+export const wholeKey = ({ name, isCollection }: Part): string => (isCollection ? `(all of ${name}*)` : name);
 
 /** A place in the tree that `keys` names. */
 export interface Part {
@@ -33,11 +36,15 @@ export function isBranch(value: unknown): value is Branch {
 
 export const own = (branch: Branch, name: string): unknown => (Object.hasOwn(branch, name) ? (branch[name] ?? undefined) : undefined);
 
-/** The name may be `__proto__`. It returns false if the branch is frozen. */
-export function put(branch: Branch, name: string, value: unknown): boolean {
-  if (name === "__proto__" || !Object.isExtensible(branch)) return Reflect.defineProperty(branch, name, { value, writable: true, enumerable: true, configurable: true });
-  branch[name] = value; // which is far quicker
-  return true;
+/** Reports whether a member is there, and is one that a record has as absent. */
+export const isNullMember = (collection: Branch, name: string): boolean => Object.hasOwn(collection, name) && own(collection, name) === undefined;
+
+export const hasNull = (collection: Branch): boolean => Object.values(collection).some((value) => value === null || value === undefined);
+
+/** The name may be `__proto__`. */
+export function put(branch: Branch, name: string, value: unknown): void {
+  if (name === "__proto__") Object.defineProperty(branch, name, { value, writable: true, enumerable: true, configurable: true });
+  else branch[name] = value; // which is far quicker
 }
 
 /** Says how a tree is cut into keys. */
@@ -92,17 +99,38 @@ export class Layout {
     return graft(rest, this.#trunk, partAt);
   }
 
-  /** Gives the tree that has these keys, with each collection's members in their order or in reverse. */
-  treeOf(values: Branch, isReversed = false): unknown {
+  /** Gives a tree like another, with its fields in their order, and with something else for each part and each other value. */
+  map(tree: unknown, partAt: (part: Part) => unknown, other: (value: unknown) => unknown): unknown {
+    const mapBelow = (value: unknown, trunk: Trunk | Part | undefined): unknown => {
+      if (trunk && !(trunk instanceof Map)) return partAt(trunk);
+      if (!trunk?.size || !isBranch(value)) return other(value);
+      const branch = Object.fromEntries(Object.entries(value).map(([field, below]) => [field, mapBelow(below, trunk.get(field))]));
+      return Object.isFrozen(value) ? Object.freeze(branch) : branch;
+    };
+    return mapBelow(tree, this.#trunk);
+  }
+
+  /** Gives the rest, and then each part, as far as some values by key have them. */
+  group(values: Branch): unknown[] {
     const collections = new Map(this.parts.filter((part) => part.isCollection).map((part): [Part | undefined, Branch] => [part, {}]));
-    const keys = Object.keys(values);
-    for (const key of isReversed ? keys.reverse() : keys) {
-      const value = values[key];
+    for (const key of Object.keys(values)) {
       const part = this.partOf(key);
       const collection = collections.get(part);
-      if (part && collection && value !== null) put(collection, key.slice(part.name.length), value);
+      if (part && collection && values[key] !== null) put(collection, key.slice(part.name.length), values[key]);
     }
-    return this.join(structuredClone(own(values, restKey)), (part) => collections.get(part) ?? own(values, part.name));
+    return [this.partOf(restKey) ? undefined : own(values, restKey), ...this.parts.map((part) => collections.get(part) ?? own(values, part.name))];
+  }
+
+  /** Gives the names of the members that some values by key have as absent. */
+  absentMembers(values: Branch, part: Part): string[] {
+    const isMember = (key: string) => this.partOf(key) === part && key !== allKey && key !== wholeKey(part);
+    return Object.keys(values).filter((key) => values[key] === null && isMember(key)).map((key) => key.slice(part.name.length));
+  }
+
+  /** Gives the tree that has these keys. */
+  treeOf(values: Branch): unknown {
+    const [rest, ...parts] = this.group(values);
+    return this.join(structuredClone(rest), (part) => parts[this.parts.indexOf(part)]);
   }
 }
 

@@ -1,6 +1,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Kept } from "./attempts.js";
 import { toError } from "./errors.js";
 import { isName } from "./limits.js";
 import { LineSplitter } from "./lines.js";
@@ -121,6 +122,8 @@ const nameOf = ({ room, replica }: { room: string; replica: string }): string =>
 /** Runs `splitpoint record`, and again if it dies. One serves any number of replicas, and never blocks them. */
 export class Recorder implements Sink {
   readonly lossListeners = new Set<() => void>();
+  /** It has an eighth of `maxWaitingBytes`. */
+  readonly kept: Kept;
 
   readonly #source: string[];
   readonly #tags: string;
@@ -168,6 +171,7 @@ export class Recorder implements Sink {
     this.#options = options;
     if (source.some((flag) => /^--registry(=|$)/.test(flag))) this.#openings = new Openings();
     this.#maxWaitingBytes = options.maxWaitingBytes ?? 256 << 20;
+    this.kept = { bytes: 0, maxBytes: this.#maxWaitingBytes / 8 };
     this.#running = this.#run();
     process.on("exit", this.#handOver);
   }
@@ -187,7 +191,7 @@ export class Recorder implements Sink {
 
   /** Whether a line that isn't vital would be dropped. */
   get full(): boolean {
-    return this.#closing || this.waitingBytes > this.#maxWaitingBytes;
+    return this.#closing || this.waitingBytes + this.kept.bytes > this.#maxWaitingBytes;
   }
 
   write(line: string, vital = false): boolean {

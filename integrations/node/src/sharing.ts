@@ -1,31 +1,33 @@
-/**
- * The objects of a state that several keys hold. To change one in place changes all those keys.
- * It learns of them from keys that are recorded together, so an event of one key costs nothing until there is one.
- */
+/** Which keys hold each object of a state. To change one in place changes all those keys. */
 export class Holders {
-  #keys: WeakMap<object, Set<string>> | undefined;
+  /** Most objects have one. */
+  #keys = new WeakMap<object, string | Set<string>>();
+
+  clear(): void {
+    this.#keys = new WeakMap();
+  }
 
   /** It takes values that `toJSON` has taken, as does `release`. */
   note(entries: [string, unknown][]): void {
-    if (entries.length < 2 && !this.#keys) return;
-    const firstHolder = new Map<object, string>();
     for (const [key, value] of entries) {
       eachObject(value, (object) => {
-        const [keys, first] = [this.#keys?.get(object), firstHolder.get(object)];
-        if (keys) keys.add(key);
-        else if (first === undefined) firstHolder.set(object, key);
-        else if (first !== key) (this.#keys ??= new WeakMap()).set(object, new Set([first, key]));
+        const keys = this.#keys.get(object);
+        if (typeof keys === "object") keys.add(key);
+        else if (keys !== key) this.#keys.set(object, keys === undefined ? key : new Set([keys, key]));
       });
     }
   }
 
-  /** Takes a key off the objects that it shares, until it is noted again, and adds each of those to an event's, with its other keys. */
+  /**
+   * Takes a key off its objects, until it is noted again. Each that is held elsewhere too is added to an event's, with its other keys.
+   * So is one that this key has already been taken off, since the value then holds it twice.
+   */
   release(key: string, value: unknown, shared: SharedObjects): void {
-    if (!this.#keys) return;
     eachObject(value, (object) => {
-      const keys = this.#keys?.get(object);
-      keys?.delete(key);
-      if (keys?.size) shared.add(object, keys);
+      const keys = this.#keys.get(object);
+      if (keys === key) this.#keys.delete(object);
+      else if (typeof keys !== "object") shared.add(object, keys === undefined ? [] : [keys]);
+      else if (!keys.delete(key) || keys.size > 0) shared.add(object, keys);
     });
   }
 }

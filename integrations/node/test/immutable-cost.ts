@@ -8,9 +8,9 @@ const cards = Number(process.env.CARDS ?? 1000);
 const recorder = new Recorder(process.argv.slice(2));
 const anyCard = () => `c${Math.floor(Math.random() * cards)}`;
 const kinds: [string, Reduce, () => UnknownAction, number][] = [
-  ["a vote, Immer", toolkit, () => actions.vote(anyCard()), 4000],
-  ["a vote, spread", spreading, () => actions.vote(anyCard()), 4000],
-  ["a move in a list of all ids", toolkit, () => actions.move(anyCard()), 500],
+  ["a vote, Immer", toolkit, () => actions.vote(anyCard()), 400],
+  ["a vote, spread", spreading, () => actions.vote(anyCard()), 400],
+  ["a move in a list of all ids", toolkit, () => actions.move(anyCard()), 400],
   ["a count of all cards", toolkit, () => actions.count(), 100],
 ];
 

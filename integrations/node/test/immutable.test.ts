@@ -9,32 +9,40 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { configureStore, createEntityAdapter, createSlice, type UnknownAction } from "@reduxjs/toolkit";
 import { produce } from "immer";
-import { ImmutableLog, Recorder, serveImmutableReducer, stateFromKeys, type ImmutableReducer } from "../src/index.js";
+import { ImmutableLog, Recorder, Rejected, serveImmutableReducer, stateFromKeys, type ImmutableReducer } from "../src/index.js";
 import { actions, keys, newRoot, spreading, toolkit, type Reduce, type Root } from "./board.js";
 import { folder, newRoom, program, startCluster } from "./rig.js";
+import { keys as stepKeys, reducer as stepper, type Step } from "./steps.js";
 
 interface Line {
   id: string;
   payload: unknown;
   before: Record<string, unknown>;
   after: Record<string, unknown>;
+  reducer?: string;
+  gap?: true;
   restore?: { state: Record<string, unknown> };
 }
 
 /** A log whose lines are kept here. */
-function spied<Tree>(state: Tree, paths: string[], reducer: ImmutableReducer<Tree, never>) {
+function spied<Tree>(state: Tree, paths: string[], reducer: ImmutableReducer<Tree, never>, idOf = (n: number) => `x:${n}`) {
   const [lines, errors] = [[] as Line[], [] as string[]];
   const nothing = () => undefined;
-  const recorder = { write: (line: string) => lines.push(JSON.parse(line) as Line), enlist: nothing, canSpare: () => true, report: ({ message }: Error) => errors.push(message), lossListeners: new Set() };
+  const recorder = { write: (line: string) => lines.push(JSON.parse(line) as Line), enlist: nothing, canSpare: () => true, report: ({ message }: Error) => errors.push(message), lossListeners: new Set(), kept: { bytes: 0, maxBytes: Infinity } };
   const log = new ImmutableLog(recorder as unknown as Recorder, { room: "r", replica: "a", keys: paths, state: () => state });
+  let played = 0;
   const play = (payload: unknown): Line => {
-    state = log.reduce(state, { id: `x:${lines.length}`, payload: payload as never }, reducer);
+    state = log.reduce(state, { id: idOf(++played), payload: payload as never }, reducer);
     return lines.at(-1) as Line;
   };
   return { lines, errors, play, state: () => state };
 }
 
-const keysOf = ({ before }: Line): string => ("(all keys)" in before ? "(all keys)" : Object.keys(before).sort().join(" "));
+/** Of a collection that is listed as a whole, it gives only the key that says so. */
+function keysOf({ before }: Line): string {
+  const all = Object.keys(before);
+  return all.filter((key) => !all.includes(`(all of ${key.replace(/[^.]*$/, "*")})`)).sort().join(" ");
+}
 
 function seeded(seed: number): (below: number) => number {
   return (below) => Math.floor(((seed = (seed * 48_271) % 2_147_483_647) / 2_147_483_647) * below);
@@ -47,50 +55,41 @@ function anyAction(random: (below: number) => number): UnknownAction {
   return all[random(all.length)] as UnknownAction;
 }
 
-async function replay<Tree>(reducer: ImmutableReducer<Tree, never>, paths: string[], lines: Pick<Line, "payload" | "before">[]) {
+async function replay<Tree>(reducer: ImmutableReducer<Tree, never>, paths: string[], lines: Pick<Line, "payload" | "before" | "reducer">[]) {
   const output = new PassThrough();
-  const requests = lines.map(({ payload, before }) => JSON.stringify({ payload, before }) + "\n");
+  const requests = lines.map(({ payload, before, reducer: build }) => JSON.stringify({ payload, before, build }) + "\n");
   const [answers] = await Promise.all([text(output), serveImmutableReducer(reducer, paths, Readable.from(requests), output)]);
-  return answers.trimEnd().split("\n").map((answer) => JSON.parse(answer) as { after: Line["after"]; beyond: boolean; threw?: true; reached?: true });
+  return answers.trimEnd().split("\n").map((answer) => JSON.parse(answer) as { after: Line["after"]; beyond: boolean; threw?: true });
 }
 
-test("an event's record has the keys that it needed, and no others", () => {
+test("an event's record has the members that it asked for, all of a collection that it copied, and no other part", () => {
   for (const reducer of [toolkit, spreading]) {
-    const { play, errors } = spied(newRoot(1000), keys, reducer);
+    const { play, errors } = spied(toolkit(newRoot(10), actions.say("freeze")), keys, reducer);
+    play(actions.move("c0"));
+    play(actions.say("again"));
+    const cards = "(all of board.cards.*) (rest)";
     const wanted: [UnknownAction, string][] = [
-      [actions.vote("c3"), "(rest) board.cards.c3"],
+      [actions.vote("c3"), cards],
       [actions.vote("none"), "(rest) board.cards.none"],
-      [actions.finish("c4"), "(rest) board.cards.c3 board.cards.c4"],
-      [actions.add({ id: "new", title: "t" }), "(rest) board.cards.new board.columns"],
-      [actions.remove("c7"), "(rest) board.cards.c7"],
+      [actions.add({ id: "new", title: "t" }), `${cards} board.columns`],
+      [actions.remove("c7"), cards],
+      [actions.move("c1"), "(rest) board.columns"],
       [actions.say("hello"), "(rest) chat"],
-      [actions.inherit("c4"), "(all keys)"],
-      [actions.sweep(), "(all keys)"],
-      [actions.count(), "(all keys)"],
+      [actions.count(), cards],
+      [{ type: "other" }, "(rest)"],
     ];
     assert.deepEqual([wanted.map(([action]) => keysOf(play(action))), errors], [wanted.map(([, listed]) => listed), []]);
   }
 });
 
-test("an event that takes for granted the members which a value names lists only those", async () => {
-  const shop = { orders: { o1: ["k1", "k2"], o2: ["k3"] } as Record<string, string[]>, stock: { k1: { n: 0 }, k2: { n: 0 }, k3: { n: 0 } } as Record<string, { n: number }> };
-  const cancel = produce((state: typeof shop, id: string) => {
-    for (const item of state.orders[id] ?? []) (state.stock[item] as { n: number }).n++;
-  });
-  const paths = ["orders.*", "stock.*"];
-  const line = spied(shop, paths, cancel).play("o1");
-  assert.equal(keysOf(line), "orders.o1 stock.k1 stock.k2");
-  assert.deepEqual((await replay(cancel, paths, [line]))[0]?.after, line.after);
-});
-
-test("an entity adapter's events have only their entities", () => {
+test("an entity adapter's events have its ids only if they read them", () => {
   const adapter = createEntityAdapter<{ id: number; n: number }>();
   // eslint-disable-next-line @typescript-eslint/unbound-method -- they are made to be case reducers
   const { addOne, updateOne, removeOne } = adapter;
   const slice = createSlice({ name: "s", initialState: adapter.addMany(adapter.getInitialState(), [1, 2, 3].map((id) => ({ id, n: 0 }))), reducers: { addOne, updateOne, removeOne } });
   const { play } = spied(slice.getInitialState(), ["entities.*", "ids"], slice.reducer);
   const events = [slice.actions.addOne({ id: 4, n: 0 }), slice.actions.updateOne({ id: 2, changes: { n: 7 } }), slice.actions.removeOne(3)];
-  assert.deepEqual(events.map(play).map(keysOf), ["entities.4 ids", "entities.2", "entities.3 ids"]);
+  assert.deepEqual(events.map(play).map(keysOf), ["(all of entities.*) ids", "(all of entities.*)", "(all of entities.*) ids"]);
 });
 
 test("the records add up to the very state, and each replays to its outcome", async () => {
@@ -115,13 +114,16 @@ type Counts = Record<string, { n: number }>;
 
 test("a reducer that throws, clears, keeps a copy, or changes a value in place is recorded as it ran", () => {
   const cases: [ImmutableReducer<{ m: Counts; past?: Counts }, unknown>, unknown][] = [
-    [() => assert.fail("no"), { "m.a": { n: 1 }, "m.b": { n: 2 } }],
+    [() => assert.fail("no"), {}],
+    [({ m }) => assert.fail(`no ${Object.keys(m).join()}`), { "m.a": { n: 1 }, "m.b": { n: 2 } }],
     [() => ({ m: {} }), { "m.a": null, "m.b": null }],
     [({ m }) => ({ m, past: m }), { "m.a": { n: 1 }, "m.b": { n: 2 }, "(rest)": { past: { a: { n: 1 }, b: { n: 2 } } } }],
     [(state) => (state.m.a && state.m.a.n++, state), { "m.a": { n: 2 } }],
     [(state) => (Object.values(state.m).forEach((count) => count.n++), state), { "m.a": { n: 2 }, "m.b": { n: 3 } }],
-    [({ m }) => ({ m: { ...m, ["__proto__"]: { n: 0 } } }), { "m.__proto__": { n: 0 } }],
-    [({ m }) => ({ m: { b: { n: 0 }, ...m } }), { "m.b": { n: 2 } }],
+    [({ m }) => ({ m: { ...m, ["__proto__"]: { n: 0 } } }), { "m.a": { n: 1 }, "m.b": { n: 2 }, "m.__proto__": { n: 0 } }],
+    [({ m }) => ({ m: { b: { n: 0 }, ...m } }), { "m.a": { n: 1 }, "m.b": { n: 2 } }],
+    [(state) => ((state.m.c = { n: 3 }), state), { "m.a": { n: 1 }, "m.b": { n: 2 }, "m.c": { n: 3 } }],
+    [(state) => produce(structuredClone(state), ({ m }) => { delete m.a; }), { "m.a": null, "m.b": { n: 2 } }],
   ];
   for (const [reducer, wanted] of cases) {
     const { lines, errors, play } = spied({ m: { a: { n: 1 }, b: { n: 2 } } }, ["m.*"], reducer);
@@ -145,10 +147,98 @@ test("a state of another shape, or a value that isn't JSON, is applied and leave
 
 test("a replay that rests on what no record has says so", async () => {
   const { play } = spied(newRoot(5), keys, toolkit);
-  const [newest, inherit] = [play(actions.newest()), play(actions.inherit("c4"))];
-  const withPeersKey = { ...inherit, before: { ...inherit.before, "board.cards.c3": { votes: 5 } } };
-  const answers = await replay(toolkit, keys, [newest, inherit, withPeersKey, { ...inherit, payload: actions.vote("c1") }, { ...inherit, payload: actions.sweep() }]);
-  assert.deepEqual(answers.map(({ beyond, reached }) => (beyond ? "unknown" : (reached ?? false))), ["unknown", true, false, "unknown", "unknown"]);
+  const [newest, vote, missed] = [play(actions.newest()), play(actions.vote("c4")), play(actions.vote("none"))];
+  const fewKeys = { ...vote, before: { "(rest)": vote.before["(rest)"], "board.cards.c4": vote.before["board.cards.c4"] } }; // as v0.6 recorded it
+  const unknown = [newest, fewKeys, { ...missed, payload: actions.vote("c1") }, { ...missed, payload: actions.sweep() }, { ...vote, payload: actions.say("hello") }];
+  const known = [vote, missed, { ...vote, payload: actions.inherit("c4") }];
+  assert.deepEqual((await replay(toolkit, keys, [...unknown, ...known])).map(({ beyond }) => beyond), [...unknown.map(() => true), ...known.map(() => false)]);
+});
+
+test("a replay that never ends is unknown, and the next is answered", async () => {
+  const seek: ImmutableReducer<{ m: Counts }, number> = (state, from) => {
+    while (!state.m[from % 3]) from++;
+    return state;
+  };
+  const answers = await replay(seek, ["m.*"], [{}, { "m.2": { n: 0 } }].map((members) => ({ payload: 0, before: { "(all of m.*)": null, ...members } })));
+  assert.deepEqual(answers.map(({ beyond }) => beyond), [true, false]);
+});
+
+test("the host's reducer is given only what the replica holds", () => {
+  const seats: Counts = { 0: { n: 0 }, 2: { n: 2 }, 5: { n: 5 } };
+  const seen: string[] = [];
+  const leave = produce((state: { seats: Counts }, seat: number) => {
+    Reflect.deleteProperty(state.seats, seat);
+    seen.push(Object.keys(state.seats).join());
+  });
+  spied({ seats }, ["seats.*"], leave).play(0);
+  assert.deepEqual(new Set(seen), new Set(["2,5"]));
+});
+
+test("a null member is a gap only if the event comes out otherwise without it", () => {
+  type Seats = Record<string, number | null>;
+  const cases: [(seats: Seats) => unknown, boolean][] = [
+    [(seats) => (seats.a ??= 1), false],
+    [(seats) => seats.a === undefined && (seats.a = 1), true],
+    [(seats) => (seats.b = Object.keys(seats).length), true],
+    [(seats) => { for (let n = 0; seats[n % 2 === 0 ? "b" : "a"] !== null; ) n++; }, true], // it never ends without
+  ];
+  for (const [change, isGap] of cases) {
+    const { play, errors } = spied<{ seats: Seats }>({ seats: { a: null, b: 0 } }, ["seats.*"], produce(({ seats }: { seats: Seats }) => void change(seats)));
+    assert.deepEqual([play(null).gap ?? false, errors.length], [isGap, Number(isGap)], String(change));
+  }
+});
+
+test("a log that rejects event after event on a large state keeps few of them", () => {
+  const { lines, play } = spied(newRoot(1000), keys, ({ board }: Root): Root => { throw new Rejected(String(Object.keys(board.cards).length)); }, (n) => `o${n}:1`);
+  for (let n = 0; n < 40; n++) assert.throws(() => play(null), Rejected);
+  assert.ok(lines.length > 20 && lines.length < 40, String(lines.length));
+});
+
+/** Gives the verdict on replicas that apply events in some orders. An event follows those that its id is listed with. */
+async function judgeOrders(name: string, events: Record<string, Step[]>, ...orders: string[]): Promise<string> {
+  const room = newRoom(name);
+  for (const order of orders) {
+    let state = stepper(undefined, { type: "start" });
+    const log = new ImmutableLog(room.recorder, { room: name, replica: order, keys: stepKeys, state: () => state });
+    for (const letter of order) {
+      const [label = "", payload] = Object.entries(events).find(([label]) => label.startsWith(letter)) ?? [];
+      const parents = Array.from(label.slice(2), (parent) => `${parent}:1`);
+      state = log.reduce(state, { id: `${letter}:1`, parents, payload: { type: "table/toolkit", payload } }, stepper);
+    }
+  }
+  await room.recorder.close();
+  return room.verdict("steps.js");
+}
+
+test("replicas that remove the last two members in either order agree", async () => {
+  const removing = (card: number): Step[] => [["remove", card, 0], ["ifFewer", 0, 0], ["retitle", 1, 0]];
+  assert.equal(await judgeOrders("last two", { a: [["add", 1, 0], ["add", 2, 0]], "b<a": removing(1), "c<a": removing(2) }, "abc", "acb"), "agree");
+});
+
+test("records that v0.6 made of such replicas blame neither", async () => {
+  const room = newRoom("v0.6");
+  const card = { votes: 0, parent: 0, price: 1 };
+  const [all, rest] = [{ "table.ui": { seen: 0, first: "" }, "table.todos.ids": [], chat: [], "(all keys)": null }, (title: number) => ({ "(rest)": { table: { title } } })];
+  for (const [replica, order] of Object.entries({ east: [1, 2], west: [2, 1] })) {
+    const write = (fields: object) => room.recorder.write(JSON.stringify({ room: "v0.6", replica, ...fields }));
+    write({ restore: { cut: {}, state: { ...all, ...rest(0), "table.cards.c1": card, "table.cards.c2": card } } });
+    for (const [nth, n] of order.entries()) { // only the last to go was seen to be counted
+      const [payload, key, others] = [{ type: "table/toolkit", payload: [["remove", n, 0], ["ifFewer", 0, 0], ["retitle", 1, 0]] }, `table.cards.c${n}`, nth > 0 && all];
+      write({ id: `o${n}:1`, payload, before: { ...others, ...rest(0), [key]: card }, after: { ...others, ...rest(nth), [key]: null } });
+    }
+  }
+  await room.recorder.close();
+  assert.doesNotMatch(room.verdict("steps.js"), /misapplied/);
+});
+
+test("a count beside another replica's keys blames nobody", async () => {
+  const events: Record<string, Step[]> = { a: [["add", 0, 0]], "b<a": [["ifFewer", 1, 0], ["add", 1, 2]], "c<a": [["ifLacks", 1, 0], ["remove", 0, 0], ["add", 1, 3]] };
+  assert.match(await judgeOrders("count", events, "abc", "acb"), /^split order/);
+});
+
+test("a sum over members that came in other orders blames nobody", async () => {
+  const events: Record<string, Step[]> = { a: [["add", 0, 0]], b: [["add", 1, 0]], c: [["add", 2, 0]], "d<abc": [["sum", 0, 0]] };
+  assert.equal(await judgeOrders("sum", events, "abcd", "acbd"), "split disputed d:1");
 });
 
 test("no replica is blamed for an event whose reads were hidden, and its order is named", async () => {
@@ -246,7 +336,7 @@ test("a load may have a build of its own, which later events don't take", async 
   log.restore({ cut: {} }, { build: "mend" });
   state = log.reduce(state, { id: "x:1", payload: actions.vote("c0") }, toolkit);
   await room.recorder.close();
-  assert.deepEqual(room.run("cat", "a").stdout.match(/(?<="reducer":")[^"]*/g)?.slice(0, 3), ["v3", "mend", "v3"]);
+  assert.deepEqual(room.run("cat", "a").stdout.match(/(?<="reducer":")[^" ]*/g)?.slice(0, 3), ["v3", "mend", "v3"]);
 });
 
 test("own hashes are recorded, and show state that the keys lack", async () => {
@@ -300,15 +390,29 @@ test("on a cluster, healthy Redux stores agree, and each planted fault is named"
   assert.deepEqual([verdicts, errors], [["agree", "split misapplied c bob:51", "split order ann:70 bob:70", "split order ann:70 bob:70"], []]);
 });
 
-test("the guide's example runs as it is written", () => {
-  const [app, modules] = [join(folder, "guide"), join(folder, "guide/node_modules")];
+/** Runs the guide's commands on its files, as some edit leaves them. */
+function runGuide(name: string, edit = (code: string) => code): void {
+  const [app, modules] = [join(folder, name), join(folder, name, "node_modules")];
   const inPackage = (path: string) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
   mkdirSync(modules, { recursive: true });
   symlinkSync(inPackage(""), join(modules, "splitpoint-node"));
   symlinkSync(inPackage("node_modules/@reduxjs"), join(modules, "@reduxjs"));
   const guide = readFileSync(inPackage("../../docs/redux.md"), "utf8");
-  for (const [, name = "", code = ""] of guide.matchAll(/```js\n\/\/ (\S+)\n(.*?)```/gs)) writeFileSync(join(app, name), code);
+  for (const [, file = "", code = ""] of guide.matchAll(/```js\n\/\/ (\S+)\n(.*?)```/gs)) writeFileSync(join(app, file), edit(code));
   const env = { PATH: `${folder}:${process.env.PATH ?? ""}`, SPLITPOINT_LOCAL: join(app, "capture") };
   const { stdout, stderr } = spawnSync("sh", ["-ec", /```sh\n(.*?)```/s.exec(guide)?.[1] ?? ""], { cwd: app, env, encoding: "utf8" });
   assert.match(stdout, /^room board-1: agree/, stderr);
+}
+
+test("the guide's example runs as it is written", () => {
+  runGuide("guide");
+});
+
+test("the guide's server leaves an action its own meta, whether or not it is shared", () => {
+  const thunk = `import { createAsyncThunk } from "@reduxjs/toolkit";\nconst load = createAsyncThunk("load", () => 1);\nconst done = load.fulfilled(1, "request", "c1");\n`;
+  const added = {
+    "  reducers: {": "  extraReducers: (on) => on.addCase(load.fulfilled, (state, { meta }) => { if (!state.cards[meta.arg]) throw new Error(); }),\n",
+    "log.close();": `store.dispatch(done);\nstore.dispatch({ ...done, meta: { ...done.meta, event: { id: "kim:2" } } });\n`,
+  };
+  runGuide("thunks", (code) => thunk + Object.entries(added).reduce((edited, [before, lines]) => edited.replace(before, lines + before), code));
 });

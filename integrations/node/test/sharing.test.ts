@@ -64,3 +64,21 @@ test("replays that can't see the sharing don't count against the reducer", async
   await room.recorder.close();
   assert.equal(room.verdict("linked.js"), "split misapplied q x:8");
 });
+
+test("an object that separate events have stored is known to be shared", async () => {
+  const [room, inner] = [newRoom("defaults"), { count: 0 }];
+  const state: Record<string, Box> = {};
+  const log = new Log(room.recorder, { room: "defaults", replica: "p", state: () => state });
+  for (const [i, payload] of ["a", "b"].entries()) log.apply({ id: `x:${i + 1}`, payload }, (_, state) => { state.set(payload, { inner }); });
+  log.apply<Step>({ id: "x:3", payload: ["add", "a"] }, linked);
+  await room.recorder.close();
+  assert.match(room.errors.join(), /changed the key "b" through an object that it shares/);
+});
+
+test("an event that changes an object which one value holds twice is marked", async () => {
+  const [room, inner] = [newRoom("twice"), { count: 0 }];
+  const state = { a: { inner, again: inner } };
+  new Log<Box>(room.recorder, { room: "twice", replica: "p", state: () => state }).apply<Step>({ id: "x:1", payload: ["add", "a"] }, linked);
+  await room.recorder.close();
+  assert.deepEqual([room.run("cat", "p").stdout.includes("(with shared objects)"), room.errors], [true, []]);
+});

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
@@ -60,6 +61,9 @@ func (k *Checker) isWhole() bool {
 	return slices.ContainsFunc(k.at[:], func(e *timeline.Entry) bool { return e != nil && e.Whole() })
 }
 
+// allMembers begins the absent key by which an ImmutableLog says that it lists a whole collection.
+const allMembers = "(all of "
+
 // otherKeysRead returns what the event found in a few keys that all its records have alike. Those that it changed go first,
 // since a record may list many that the event never looked at.
 func (k *Checker) otherKeysRead(differing []Value) (read map[string]json.RawMessage) {
@@ -78,7 +82,7 @@ func (k *Checker) otherKeysRead(differing []Value) (read map[string]json.RawMess
 			return other == nil || !bytes.Equal(other.Before, c.Before) || !bytes.Equal(other.After, c.After)
 		}
 		switch {
-		case c.Key == reducer.AllKeys || differs[c.Key] || slices.ContainsFunc(records, hasAnother):
+		case c.Key == reducer.AllKeys || strings.HasPrefix(c.Key, allMembers) || differs[c.Key] || slices.ContainsFunc(records, hasAnother):
 		case bytes.Equal(c.Before, c.After):
 			kept = append(kept, c)
 		case len(c.Before) > 0:

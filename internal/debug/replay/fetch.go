@@ -69,7 +69,7 @@ func (r *Replayer) Fetch(x Result, state Keys) (_ Result, err error) {
 			return x, fmt.Errorf("%w still, after the limit of %d replays", ErrLacksKey, mostRounds)
 		case wide != x.Record || x.isUnmade:
 			hadAll := x.hadAll || all != nil
-			x, err = r.Run(wide, before)
+			x, err = r.runKeyed(Result{Record: wide, Before: before})
 			x.hadAll = hadAll
 		case x.said.beyond && !x.said.threw: // its answer needn't be what it does where that key is absent
 			return x, fmt.Errorf("%w that the state lacks, and its answer doesn't name that", ErrLacksKey)
@@ -83,7 +83,7 @@ func (r *Replayer) Fetch(x Result, state Keys) (_ Result, err error) {
 // OnAllKeys replays an event again with all of a state, and then goes on as Fetch does.
 func (r *Replayer) OnAllKeys(x Result, state Known) (_ Result, err error) {
 	if wide, before := widen(x, state); wide != x.Record {
-		if x, err = r.Run(wide, before); err != nil {
+		if x, err = r.runKeyed(Result{Record: wide, Before: before}); err != nil {
 			return x, err
 		}
 	}
@@ -141,4 +141,10 @@ func widen(x Result, more map[string][]byte) (*timeline.Entry, []Value) {
 		had++
 	}
 	return wide, before
+}
+
+// borrowsAllKeys reports whether an event is to be replayed with another record's word that it lists the entire state.
+// That was another state. Only Fetch has this one's.
+func borrowsAllKeys(e *timeline.Entry) bool {
+	return e.Original != nil && e.Change(reducer.AllKeys) != nil && e.Original.Change(reducer.AllKeys) == nil
 }

@@ -221,7 +221,7 @@ func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
 // Run replays an event on one value for each of its keys.
 func (r *Replayer) Run(e *timeline.Entry, before []Value) (Result, error) {
 	result := Result{Record: e, Before: before}
-	if slices.ContainsFunc(before, func(v Value) bool { return v.Status != Sure }) || e.Whole() && len(before) != 1 {
+	if slices.ContainsFunc(before, func(v Value) bool { return v.Status != Sure }) || e.Whole() && len(before) != 1 || borrowsAllKeys(e) {
 		return result.failed(Unsure), nil
 	} else if e.Whole() {
 		after, err := r.ApplyWhole(before[0], e)

@@ -1,0 +1,47 @@
+import { isBranch, put, type Branch } from "./layout.js";
+
+const settled = new WeakSet<object>();
+
+/** Reports whether nothing in a value can change any more, as in what Immer gives. */
+export function isSettled(value: unknown): boolean {
+  if (typeof value !== "object" || value === null) return true;
+  if (Object.isExtensible(value)) return false;
+  if (settled.has(value)) return true;
+  if (!Object.isFrozen(value) || !(Array.isArray(value) || isBranch(value)) || !Object.values(value).every(isSettled)) return false;
+  settled.add(value);
+  return true;
+}
+
+/** Copies what a reducer could change in place. What is one object stays one. */
+export class Copier {
+  readonly #copies = new Map<unknown, object>();
+
+  /** It throws for a class's instance, which has no true copy. */
+  copy(value: unknown): unknown {
+    if (isSettled(value)) return value;
+    let copy = this.#copies.get(value);
+    if (copy) return copy;
+    this.#copies.set(value, (copy = blankFor(value)));
+    if (Array.isArray(value)) for (const element of value) (copy as unknown[]).push(this.copy(element));
+    else for (const [name, field] of Object.entries(value as object)) put(copy as Branch, name, this.copy(field));
+    return Object.isFrozen(value) ? Object.freeze(copy) : copy;
+  }
+}
+
+function blankFor(value: unknown): object {
+  const prototype = Object.getPrototypeOf(value) as object | null;
+  if (isBranch(value)) return prototype === null ? (Object.create(null) as object) : {};
+  if (Array.isArray(value) && Array.isArray(prototype)) return [];
+  if (prototype === Date.prototype) return new Date(value as Date);
+  throw new Error("an instance of a class can't be copied");
+}
+
+/** Reports whether two values have the same fields, in any order. It looks into neither where they are one object. */
+export function isAlike(a: unknown, b: unknown): boolean {
+  if (Object.is(a, b)) return true;
+  if (typeof a !== "object" || typeof b !== "object" || a === null || b === null) return false;
+  if (a instanceof Date) return b instanceof Date && +a === +b;
+  if (Array.isArray(a)) return Array.isArray(b) && a.length === b.length && a.every((element, i) => isAlike(element, b[i]));
+  const names = Object.keys(a);
+  return names.length === Object.keys(b).length && names.every((name) => Object.hasOwn(b, name) && isAlike((a as Branch)[name], (b as Branch)[name]));
+}
