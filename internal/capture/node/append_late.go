@@ -16,6 +16,7 @@ import (
 
 // Readers begin after a log's last expired position. So a late tail is saved only where the records
 // after it wait for it (expiry.go), and its recorder is told of any part that came too late for that.
+// The log first gets a trace of that part, since its hashes and cuts lack it.
 
 // lateTail is a pack's run, of a log that has later ones.
 type lateTail struct {
@@ -78,8 +79,17 @@ func (n *Node) judgeTail(ctx context.Context, tail *lateTail) error {
 	n.store.AwaitCut(run.Room)
 	held, err := n.rooms.Holding(run.Room, &run.Replica)
 	answers := slices.Concat(homes, []succession.Answer{{Node: n.name, Holding: held}})
-	if log := succession.Find(succession.Resolve(answers), run.Replica); log != nil {
-		tail.lapsed = log.Lapsed(run.Epoch)
+	log := succession.Find(succession.Resolve(answers), run.Replica)
+	if log == nil || err != nil {
+		return err
 	}
-	return err
+	if tail.lapsed = log.Lapsed(run.Epoch); tail.lapsed < tail.Positions.From || n.view.Map().Level < protocol.OmissionLevel {
+		return nil
+	}
+	var claims []store.Claim
+	for _, claim := range log.Omissions(run.Epoch) {
+		id := store.RunID{Room: run.Room, Replica: run.Replica, Epoch: claim.Epoch}
+		claims = append(claims, store.Claim{RunID: id, Value: protocol.EncodeClaim(claim)})
+	}
+	return n.store.Claim(claims)
 }

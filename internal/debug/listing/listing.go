@@ -45,6 +45,8 @@ type Listing struct {
 	Unsettled    []*report.Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
 	Withdrawn    []*report.Culprit `json:",omitempty"` // those that were listed: skips whose events have come since, and splits that are now expected
 	Crowded      []*report.Culprit `json:",omitempty"` // those that were listed before they had healed, and have made way for others
+	// Apart are the replicas in use that differed when they were last compared. One whose log has ended and expired stays.
+	Apart []string `json:",omitempty"`
 	// Mended are those of the last listing that had expired before they healed, as they now have.
 	Mended []*report.Culprit `json:"-"`
 	// Settled says that a split of the last listing can no longer be proved, and that the replicas have since been equal.
@@ -76,7 +78,7 @@ type Listed struct {
 
 // IsBlank reports whether there is nothing to show, and no hole to wait for.
 func (l *Listed) IsBlank() bool {
-	return len(l.Splits)+len(l.Expected)+len(l.Lagging)+len(l.Holes) == 0 && l.Suspect == nil && !l.WrongReducer && l.Unexplained == ""
+	return len(l.Splits)+len(l.Expected)+len(l.Lagging)+len(l.Holes)+len(l.Apart) == 0 && l.Suspect == nil && !l.WrongReducer && l.Unexplained == ""
 }
 
 // ReadListed reads the listing in a room's book. One that can't be read is empty.
@@ -181,6 +183,7 @@ func Make(in *facts.Input, listed *Listed, o Occasion) error {
 	}
 	if err == nil {
 		r.followUp(last)
+		listed.Apart = r.listApart(last.Apart)
 	}
 	return err
 }

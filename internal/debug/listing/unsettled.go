@@ -38,7 +38,7 @@ func (r *lister) followUp(last Listing) {
 		case was.Healed == report.Unhealed && hasLost(r.Extent, was) && !isBlind() && r.endsEqualAfter(was):
 			mended := outlineOf(was)
 			mended.Healed, l.Mended = report.Healed, append(l.Mended, mended)
-		case !isOver(was) && slices.ContainsFunc(r.excused, concerning(was)):
+		case !isOver(was) && was.Kind != report.Skipped && slices.ContainsFunc(r.excused, concerning(was)):
 			l.Withdrawn = append(l.Withdrawn, outlineOf(was))
 		case was.Healed == report.Healed, isOver(was):
 		case !behind && !slices.ContainsFunc(r.All, concerning(was)) && r.hasArrived(was):
@@ -69,8 +69,17 @@ func (r *lister) endsEqualAfter(was *report.Culprit) bool {
 	if len(r.InUse) == 0 || r.Extent.Roster.HasUnrecorded() {
 		return false
 	}
-	equal := !slices.ContainsFunc(r.All, r.partsUsers) && r.RequireMatches() == nil || r.checkedEqualAfter(was)
+	equal := !slices.ContainsFunc(r.All, r.partsUsers) && r.wouldShow(was) || r.checkedEqualAfter(was)
 	return equal && r.allAreHeard()
+}
+
+// wouldShow reports whether the pass has compared the lineages in use in what a split differed by, so that finding nothing says something.
+func (r *lister) wouldShow(was *report.Culprit) bool {
+	givesNoOwnHash := func(e *facts.End) bool {
+		check, _ := r.RecentCheck(e)
+		return r.Extent.Room.OwnHash(e.Place()) == "" && (check == nil || check.Extra.OwnHash == "" && r.Extent.Room.OwnHash(e.Life.Place(check.Pos-1)) == "")
+	}
+	return r.RequireMatches() == nil && (was.Cause != report.ByOwnHash || !slices.ContainsFunc(r.InUse, givesNoOwnHash))
 }
 
 // followCrowded returns a split that the judge still finds, with its healing as of now.
@@ -99,7 +108,7 @@ func (r *lister) hasArrived(c *report.Culprit) bool {
 
 // outlineOf has no key or value, so it may outlast its records.
 func outlineOf(c *report.Culprit) *report.Culprit {
-	return &report.Culprit{ID: c.ID, Kind: c.Kind, Replica: c.Replica, Positions: c.Positions, Between: c.Between, Time: c.Time, Healed: report.HealingUnknown}
+	return &report.Culprit{ID: c.ID, Kind: c.Kind, Replica: c.Replica, Positions: c.Positions, Between: c.Between, Cause: c.Cause, Time: c.Time, Healed: report.HealingUnknown}
 }
 
 // unsettledOf is an outline that has the split's healing as it was last listed.
@@ -138,8 +147,7 @@ func (r *lister) outlastsItsRecords(was *report.Culprit, behind bool) bool {
 	if r.Extent.IsDeserted() {
 		return false
 	}
-	// That a pass finds no difference says nothing until it has brought the lineages in use to a match.
-	mayDiffer := behind || slices.ContainsFunc(r.All, lasts) || r.RequireMatches() != nil
+	mayDiffer := behind || slices.ContainsFunc(r.All, lasts) || !r.wouldShow(was)
 	return mayDiffer && !r.checkedEqualAfter(was)
 }
 
@@ -185,13 +193,15 @@ type checkRound struct {
 	events   *history.Cut
 	rounding canon.Rounding
 	hash     history.StateHash
+	own      string // the first own hash among them
 	unequal  bool
+	lacksOwn bool
 	logs     map[string]bool     // those with such a check
 	ends     map[*facts.End]bool // the lineages through one
 }
 
 // checkedEqualAfter reports whether, past a split, all the replicas in use have given one hash at the same events, and none differ since.
-// One that had no part in the split may have been copied from such a state instead.
+// One that had no part in the split may have been copied from such a state instead. Checks prove nothing of own hashes that they don't give.
 func (r *lister) checkedEqualAfter(c *report.Culprit) bool {
 	if len(r.InUse) < 2 {
 		return true
@@ -200,7 +210,7 @@ func (r *lister) checkedEqualAfter(c *report.Culprit) bool {
 		if round.unequal {
 			return false
 		}
-		if len(round.logs) > 1 && len(round.ends) == len(r.InUse) {
+		if statesIt := c.Cause != report.ByOwnHash || !round.lacksOwn; statesIt && len(round.logs) > 1 && len(round.ends) == len(r.InUse) {
 			return true
 		}
 	}
@@ -229,7 +239,9 @@ func (r *lister) checkRoundsAfter(c *report.Culprit) (rounds []*checkRound) {
 			}
 			if r := rounds[i]; !r.ends[e] {
 				r.ends[e], r.logs[check.Log.Replica] = true, true
-				r.unequal = r.unequal || r.hash != check.Extra.State
+				own := check.Extra.OwnHash
+				r.own, r.lacksOwn = cmp.Or(r.own, own), r.lacksOwn || own == ""
+				r.unequal = r.unequal || r.hash != check.Extra.State || own != "" && own != r.own
 			}
 			rest = &facts.End{Life: rest.Life, Pos: check.Pos - 1}
 		}

@@ -45,8 +45,11 @@ func HasOutlivedItsEvents(l *timeline.Log) bool {
 // IsGone reports whether a log has ended, and has either expired whole or a restore that names its last record.
 // That holds also past a gap, where no cut links the two.
 func (r *Roster) IsGone(l *timeline.Log) bool {
-	movedTo := func(next *lineage.Life) bool { return next.From == history.Place{Replica: l.Replica, Pos: l.End} }
-	return l.Ended() && (l.End <= l.Expired || slices.ContainsFunc(r.x.Forest.Lives, movedTo))
+	return l.Ended() && (l.End <= l.Expired || r.isNamedAsASource(l))
+}
+
+func (r *Roster) isNamedAsASource(l *timeline.Log) bool {
+	return slices.ContainsFunc(r.x.Forest.Lives, func(next *lineage.Life) bool { return next.From == history.Place{Replica: l.Replica, Pos: l.End} })
 }
 
 // MayMoveNext reports whether a closed log may be about to go on at another server: it closed with a check, or only just.

@@ -7,6 +7,7 @@
 //	lists.go     What the other replicas' `members` lines say of it.
 //	ends.go      Its Standing at the end of a range, from those lines, its writer's vouch and the restores that follow it.
 //	closes.go    What the way its log ended says by itself: a seal, a last check, or expiry.
+//	expired.go   Whether it may be in use though nothing is left of its log.
 //	bounds.go    How --until changes that, for a replica that may have left only after the bound.
 //	heirs.go     Who may have gone on from its last state, under another name.
 //	origins.go   Whether its own events show that it ran on where its log doesn't.

@@ -183,7 +183,9 @@ func (f *Finding) takeEnd(splits []Finding) bool {
 	if i < 0 || f.withdrawn || !splits[i].withdrawn && f.Healed == report.Healed {
 		return false
 	}
-	f.withdrawn, f.Healed = splits[i].withdrawn, splits[i].Healed
+	if f.withdrawn = splits[i].withdrawn; f.Healed != report.Healed {
+		f.Healed = splits[i].Healed
+	}
 	return true
 }
 

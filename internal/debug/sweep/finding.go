@@ -68,12 +68,15 @@ type Finding struct {
 
 	since     history.Pos            // drift: where its window begins
 	keyless   map[string]history.Pos // as in entry
-	withdrawn bool                   // later records have shown that it was no split
+	withdrawn bool                   // it pages no more: it is a skip whose event has come, or another split that is now expected
 	mended    bool                   // it is delisted since it has healed past its records
 	delisted  bool                   // it is withdrawn, or has healed since it made way for others
 }
 
 func (f Finding) isDelisted() bool { return f.delisted }
+
+// wasNoSplit reports whether later records have shown that. An expectation explains no skip, and unmakes no split.
+func (f *Finding) wasNoSplit() bool { return f.withdrawn && f.Kind == report.Skipped }
 
 // delistedOf returns the findings that a proof has ended outside the list.
 func delistedOf(room string, listing verdict.Listing) (delisted []Finding) {

@@ -160,6 +160,7 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 	stored, now, _ := a.nodes.Expectations(ctx) // if too few nodes answer, the past is incomplete too
 	summary.Expectations = InForce(stored, now)
 	past := summary.sortOutUnlisted(markKept(summary.Splits, kept), a.nodes.Map().Retention)
+	markExpected(past, summary.Expectations)
 	all := append(summary.Splits, past...) // a group has the payload's shape if its first finding has
 	summary.Groups, summary.PastIncomplete, summary.erasures = groupsOf(all), !whole, erasures
 	if room == "" {
@@ -186,7 +187,7 @@ func (summary Summary) sortOutUnlisted(unlisted []Finding, retention time.Durati
 	return shown
 }
 
-// markKept sets Kept in the listed findings that are kept, and returns the kept ones that are neither listed nor withdrawn.
+// markKept sets Kept in the listed findings that are kept, and returns the kept ones that are splits, and are not listed.
 func markKept(listed, kept []Finding) (past []Finding) {
 	roomOf := func(f Finding) string { return f.Room }
 	keptByRoom, isListed := partition(kept, roomOf), map[*Kept]bool{}
@@ -202,7 +203,7 @@ func markKept(listed, kept []Finding) (past []Finding) {
 		}
 	}
 	for _, f := range kept {
-		if !isListed[f.Kept] && !f.withdrawn {
+		if !isListed[f.Kept] && !f.wasNoSplit() {
 			past = append(past, f.asPast())
 		}
 	}
@@ -224,7 +225,7 @@ func (a *Annals) Find(ctx context.Context, room string, name verdict.IncidentNam
 	var untagged *Finding
 	for _, f := range kept {
 		switch {
-		case f.withdrawn:
+		case f.wasNoSplit():
 		case f.Name() == name:
 			return new(f.asPast()), nil
 		case untagged == nil && f.fits(name):

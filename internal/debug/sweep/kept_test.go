@@ -2,11 +2,15 @@ package sweep
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
@@ -64,4 +68,26 @@ func TestAKeptReportCallsNoOtherSplitLasting(t *testing.T) {
 	r := &report.Report{Culprit: drift("a", 1), Lasting: drift("b", 7)}
 	bringUpToDate(r, &Finding{Healed: report.Healed})
 	Equal(t, "the later split's healing", r.Lasting.Healed, report.HealingUnknown)
+}
+
+func TestAnExpectationOnlyMarksAKeptIncident(t *testing.T) {
+	for _, kind := range []report.Kind{report.Misapplied, report.Skipped} {
+		split := &report.Culprit{Kind: kind, ID: &history.ID{Origin: "a", Seq: 5}, Healed: report.Healed}
+		f := findingOf("r", split)
+		f.Builds, split.Healed = []string{"v2", "v3"}, report.HealingUnknown
+		f.takeEnd(delistedOf("r", verdict.Listing{Withdrawn: []*report.Culprit{split}}))
+		kept := Must(DecodeKept([]protocol.Keepsake{{Value: encodeFacts(&f, nil)}}, new(cluster.Map)))
+		past := markKept(nil, kept)
+		if kind == report.Skipped { // its event has come, so it was no split
+			Equal(t, "rows of a withdrawn skip", len(past), 0)
+			continue
+		}
+		Equal(t, "rows", len(past), 1)
+		Equal(t, "its healing", past[0].Healed, report.Healed)
+		for build, isExpected := range map[string]bool{"v3": true, "v4": false} {
+			rows := slices.Clone(past)
+			markExpected(rows, []Expectation{{Rule: expected.Rule{Build: build, Path: "k"}}})
+			Equal(t, "expected of "+build, rows[0].Expected, isExpected)
+		}
+	}
 }

@@ -1,10 +1,16 @@
 package verdict_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
 )
 
 func TestAClosedLogWithNoRetainedEventNeedsNoMatch(t *testing.T) {
@@ -42,4 +48,76 @@ func TestASplitThatHasExpiredWholeIsSettledByRestores(t *testing.T) {
 	src.Expire(room, "a", 16)
 	src.Expire(room, "b", 16)
 	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
+}
+
+func TestAClosedReplicaStillCountsOnceItHasExpired(t *testing.T) {
+	for _, c := range []struct {
+		fault, then   string
+		unswept, want string
+	}{
+		{"", "", "agree without c", "agree without c"},
+		{"c", "", "agree without c", "expired without c"},
+		{"c", "only its check is left", "agree without c", "expired without c"},
+		{"c", "the marks are made anew", "agree without c", "expired without c"},
+		{"c", "it resyncs", "agree without c", "agree without c"},
+		{"c", "the lists drop it", "agree", "agree"},
+		{"a and b", "", "agree without c", "expired without c"},
+		{"a", "a resyncs", "agree without c", "agree without c"},
+	} {
+		t.Run(c.fault+"/"+c.then, func(t *testing.T) {
+			p, a, b := newPlay()
+			closer := p.cast("c")
+			event := p.cast("author").make("cold+1")
+			p.actors = p.actors[:3]
+			for _, replica := range p.actors {
+				if slices.Contains(strings.Fields(c.fault), replica.name) {
+					replica.botch(event, "cold+5")
+				} else {
+					replica.apply(event)
+				}
+			}
+			run(14, "n+1", a, b, closer)
+			if c.then == "it resyncs" {
+				closer.loads(*a, 15)
+			}
+			closer.log("check", "state")
+			if run(5, "n+1", a, b); c.then == "a resyncs" {
+				a.loads(*b, 20)
+			}
+			run(40, "n+1", a, b)
+			src := &memory.Source{Interval: 1}
+			p.captureMore(src, 0)
+			p.sweep(t, src)
+			for _, through := range []history.Pos{8, 40} {
+				src.Expire(room, "a", through)
+				src.Expire(room, "b", through)
+				if c.then == "only its check is left" {
+					through = min(through, 15)
+				}
+				src.Expire(room, "c", through)
+				p.sweep(t, src)
+			}
+			switch c.then {
+			case "the lists drop it":
+				src.SetMembers(room, "a", "b")
+			case "the marks are made anew":
+				mark := Must(src.Mark(t.Context(), room, "head", 0))
+				mark.Value[0]-- // as of the release before
+				Check(src.PutMarks(t.Context(), room, []source.Mark{mark}))
+				p.sweep(t, src)
+			}
+			answer := func(q verdict.Query) string {
+				q.Reducer = p.reducer()
+				r := ask(t, src, q)
+				if r.Narrowed == nil {
+					return gist(r)
+				}
+				return fmt.Sprint(gist(r), " without ", r.Narrowed.LeftOut[0].Replica)
+			}
+			Equal(t, "the room", answer(verdict.Query{}), c.want)
+			Equal(t, "with no short cut", answer(verdict.Query{Exhaustive: true}), c.want)
+			src.DropMarks(room, func(source.Mark) bool { return true })
+			Equal(t, "with no marks", answer(verdict.Query{}), c.unswept)
+		})
+	}
 }

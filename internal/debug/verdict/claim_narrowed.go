@@ -27,10 +27,14 @@ func (in *inquiry) narrowing() *report.Narrowing {
 			outside = append(outside, source.Missing{Range: source.Range{Replica: member, From: 1}, Reason: source.Gap})
 		}
 	}
+	expired := map[*timeline.Log]bool{}
+	for _, l := range in.lostToExpiry() {
+		expired[l] = true
+	}
 	for _, l := range x.Room.Logs {
 		last, open, isCompared := in.comparedThrough(l.Replica)
-		if !isCompared {
-			if !l.HasDeparted() {
+		if !isCompared || expired[l] {
+			if !l.HasDeparted() || expired[l] {
 				n.LeftOut, outside = append(n.LeftOut, report.Log{Replica: l.Replica, From: l.Expired + 1, To: l.End, SealedAfter: l.Seals}), append(outside, lossesOf(l)...)
 			}
 			continue

@@ -263,3 +263,45 @@ func TestAnExpiredSplitStaysListedThoughItsMarksAreMadeAnew(t *testing.T) {
 		}
 	}
 }
+
+func TestChecksHealNoExpiredDriftOfOwnHashesUnlessTheirsAreEqual(t *testing.T) {
+	for _, ownHashes := range []string{"on all records", "on checks", "on events"} {
+		for _, isMended := range []bool{false, true} {
+			t.Run(fmt.Sprint(ownHashes, "/mended=", isMended), func(t *testing.T) {
+				p, a, b := newPlay()
+				unrecorded := map[*actor]int{}
+				own := func(isGiven bool) {
+					for _, replica := range p.actors {
+						if isGiven {
+							replica.own("%s %d", replica.hash(), unrecorded[replica])
+						}
+					}
+				}
+				goOn := func(rounds int) {
+					for range rounds {
+						run(1, "n+1", a, b)
+						own(ownHashes != "on checks")
+						a.log("check", "hash")
+						b.log("check", "hash")
+						own(ownHashes != "on events")
+					}
+				}
+				goOn(2)
+				unrecorded[a] = 1
+				goOn(20)
+				src, sent := p.capture(), len(a.records)
+				Equal(t, "the cause", p.sweep(t, src).Splits[0].Cause, report.ByOwnHash)
+				src.Expire(room, "a", 32)
+				src.Expire(room, "b", 32)
+				if isMended {
+					unrecorded[a] = 0
+				}
+				goOn(2)
+				p.captureMore(src, sent)
+				listing := Must(visit.NewSweeper(src, src, p.reducer()).Sweep(t.Context(), room))
+				Equal(t, "it is called healed", len(listing.Mended) > 0, isMended)
+				Equal(t, "it is still followed", len(listing.Unsettled) > 0, !isMended)
+			})
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/debug/visit"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // What has expired neither convicts a replica nor counts twice.
@@ -111,4 +112,21 @@ func TestASweepThatExpiryOvertakesKeepsItsMarks(t *testing.T) {
 		reached = src.readsLeft.Load() <= 0
 		Equal(t, fmt.Sprint("the answer with expiry at read ", read), gist(ask(t, src.Source, verdict.Query{Reducer: p.reducer()})), "agree")
 	}
+}
+
+// A fork, unlike a gap, leaves its writer's checkpoints whole.
+func TestASweeperSeesAReplicaAgainOnceItsForkHasExpired(t *testing.T) {
+	p, a, b := newPlay()
+	run(60, "n+1", a, b)
+	src, sent := p.capture(), len(a.records)
+	src.Lose(room, source.Range{Replica: "a", From: 6, To: 9}, source.Chain)
+	Equal(t, "it warns at first", p.sweep(t, src).Unwatched != "", true)
+	src.Expire(room, "a", 32)
+	src.Expire(room, "b", 32)
+	a.secretly("n+3")
+	run(5, "n+1", a, b)
+	p.captureMore(src, sent)
+	want := answer(ask(t, src, verdict.Query{Reducer: p.reducer(), Exhaustive: true}))
+	Equal(t, "the answer", answer(ask(t, src, verdict.Query{Reducer: p.reducer()})), want)
+	Equal(t, "listed splits", len(p.sweep(t, src).Splits), 1)
 }

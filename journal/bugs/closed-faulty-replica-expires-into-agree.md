@@ -1,0 +1,15 @@
+# A faulty replica closed its log and expired, and the room then agreed
+
+**Found by** a model tester of moving logs, on real processes.
+
+**How it showed.** Of three replicas with no lists of members, one misapplied an event, stored its state and closed its log. The others went on for a retention. `bisect` then said `agree`, with only a note, while the faulty state waited to be loaded again.
+
+**Cause.** A log that had ended and expired whole counted as a replica that had left. Neither a close nor expiry says that. The sweeper's listing forgot the split for the same reason.
+
+**Fix.** Such a replica has left only if the lists drop it, or a restore names its last record. Otherwise the answer is narrowed, and says first whom it leaves out. The same holds for a closed log with only checks left and no match. The listing keeps the names of the replicas that differed when they were last compared (`Listing.Apart`), also across new marks, and an agreement without one of those is refused as `expired`. `--exhaustive` reads that too. It pages nobody.
+
+**What else was weighed.** To refuse whenever such a replica may be in use needs no marks. But a room with no lists would then never agree again, once any replica had moved to a new name a retention ago. The expired log's last hash can't be compared either, since the others' hashes at those events are gone.
+
+**Test.** `TestAClosedReplicaStillCountsOnceItHasExpired`.
+
+**Cost.** Such rooms' answers have a longer headline. A room that no sweeper saw gets the narrowed `agree`, and not the refusal. The refusal lasts until the replica returns, or a list drops it. Naming the others answers at once.
