@@ -5,6 +5,7 @@ import (
 	"maps"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -129,4 +130,41 @@ func TestASweeperSeesAReplicaAgainOnceItsForkHasExpired(t *testing.T) {
 	want := answer(ask(t, src, verdict.Query{Reducer: p.reducer(), Exhaustive: true}))
 	Equal(t, "the answer", answer(ask(t, src, verdict.Query{Reducer: p.reducer()})), want)
 	Equal(t, "listed splits", len(p.sweep(t, src).Splits), 1)
+}
+
+func TestARoomThatHasWhollyExpiredKeepsMarksOnlyIfItHadASplit(t *testing.T) {
+	for fault, want := range map[string]string{"none": "agree", "a drift that heals": "agree", "one that lasts": "expired"} {
+		for _, isSameSweeper := range []bool{false, true} {
+			p, a, b := newPlay()
+			if run(1, "k=1", a, b); fault != "none" {
+				a.secretly("k=7")
+			}
+			run(1, map[bool]string{true: "k+1", false: "k=2"}[fault == "one that lasts"], a, b)
+			run(200, "n+1", a, b)
+			src, sent := p.capture(), len(a.records)
+			s := visit.NewSweeper(src, src, p.reducer())
+			s.Pace = pace
+			sweep(t, s)
+			src.Expire(room, "a", history.MaxPos)
+			src.Expire(room, "b", history.MaxPos)
+			for range 2 { // nor does the next visit store any
+				if !isSameSweeper {
+					s.Release(room)
+				}
+				sweep(t, s)
+				var keys []string
+				src.DropMarks(room, func(m source.Mark) bool {
+					if len(m.Value) > 0 {
+						keys = append(keys, m.Key)
+					}
+					return false
+				})
+				Equal(t, fmt.Sprint("with the fault ", fault, ", marks are left: ", keys), len(keys) > 0, fault != "none")
+			}
+			run(3, "n+1", a, b)
+			p.captureMore(src, sent)
+			sweep(t, s)
+			Equal(t, "once it goes on, with the fault "+fault, gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), want)
+		}
+	}
 }

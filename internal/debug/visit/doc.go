@@ -15,8 +15,8 @@
 //
 // Where the stream has compared the room's blocks, its brief spares the replays that it has made (brief.go).
 //
-// Last it saves the book, if enough has changed (room.go). A Sweeper keeps rooms in memory between visits, but may
-// lose any of them at any time: the next visit then begins from the stored book.
+// Last it saves the book, if enough has changed (room.go), or deletes it once a room with no split has wholly expired.
+// A Sweeper keeps rooms in memory between visits, but may lose any of them at any time: the next visit then begins from the stored book.
 //
 // Its tests are the files named sweep in package verdict, since most end by asking what the marks then answer.
 package visit
