@@ -63,10 +63,19 @@ type WholeState struct {
 
 // HashState returns the state hash of keys with JSON values. The hashes of
 // disjoint parts of a state add up to the hash of the whole.
-func HashState(values iter.Seq2[string, []byte]) (hash history.StateHash, err error) {
+func HashState(values iter.Seq2[string, []byte]) (history.StateHash, error) {
+	return hashState(values, canon.Usual)
+}
+
+// HashExactState is HashState for a recorder with Options.ExactDecimals.
+func HashExactState(values iter.Seq2[string, []byte]) (history.StateHash, error) {
+	return hashState(values, canon.Exact)
+}
+
+func hashState(values iter.Seq2[string, []byte], form canon.Form) (hash history.StateHash, err error) {
 	var canonical []byte
 	for key, value := range values {
-		if canonical, err = pump.AppendValue(canonical[:0], value, canon.Append); err != nil {
+		if canonical, err = pump.AppendValue(canonical[:0], value, form.Append); err != nil {
 			return hash, pump.Invalid("the value of %.80q: %v", key, err)
 		}
 		hash = hash.Add(history.KeyHash(key, canonical))

@@ -179,6 +179,26 @@ func TestRecordsAreMadeCanonical(t *testing.T) {
 	})
 }
 
+func TestRecordsKeepSignsAndExactDecimalsApart(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		const long = "0.10000000000000001"
+		rec := w.start(recorder.Options{ExactDecimals: true})
+		log := w.open(rec, "r")
+		w.must(log.Append(&recorder.Event{ID: event(1).ID, Build: "v1", Payload: []byte(long), Changes: []history.Change{
+			{Key: "z", Before: []byte(`{"y":-0,"x":0}`), After: []byte(long)}, {Key: "a", Before: []byte("0"), After: []byte("-0")},
+		}}))
+		w.must(log.Check(&recorder.State{Values: map[string][]byte{"z": []byte(long)}}))
+		w.must(rec.Close(w.soon()))
+
+		records := []history.Record{w.log("r").records[1].Record, w.log("r").records[2].Record}
+		Equal(t, "the build", records[0].Build(), "v1")
+		Equal(t, "the payload", string(records[0].Payload), long)
+		Equal(t, "what is stored", string(records[0].Change("z").Before), `{"x":0,"y":0}`)
+		Equal(t, "what a replay gets", string(records[0].WithSigns().Change("z").Before), `{"x":0,"y":-0.0}`)
+		Equal(t, "the check's hash", records[1].Extra.State, Must(recorder.HashExactState(maps.All(map[string][]byte{"z": []byte(long)}))))
+	})
+}
+
 func TestPositionsGivenAgain(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec := w.start(recorder.Options{})

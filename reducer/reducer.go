@@ -17,7 +17,7 @@ const ViewKey = "view"
 // Event is what a reducer is told about an event.
 type Event struct {
 	ID      history.ID
-	Payload []byte // canonical JSON
+	Payload []byte // canonical JSON, but a zero that was negative is -0.0, as in the keys' values
 	Build   string // the build that applied it on the replica being replayed
 	// Beyond, if it isn't nil, is for Apply to set if the event writes to a key that wasn't given.
 	// On inputs that no replica had, the outcome then counts as unknown.
@@ -39,6 +39,8 @@ type Event struct {
 	// Threw, if it isn't nil, is for Apply to set if the event broke off, as it may have on a replica that then went on.
 	// What it left counts only if the reducer reproduces the event's record. Otherwise the outcome is unknown.
 	Threw *bool `cbor:"-" json:"-"`
+	// Exact says that the replica's decimals aren't doubles, so none may be rounded.
+	Exact bool `cbor:"-" json:"-"`
 	// Repeated says that the event is replayed many times, to see whether it has one outcome. A reducer that runs as
 	// several processes should spread those calls over them, since each may keep to an order of its own, as Python's sets do.
 	Repeated bool `cbor:"-" json:"-"`

@@ -99,18 +99,6 @@ func TestDecimalsThatArePrintedForOneDoubleAreOneNumber(t *testing.T) {
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
 
-// Limit: A double whose last digit is printed wrongly, as by RapidJSON 1.1.0, is taken for an exact decimal. It differs from
-// another printer's form of that double. What to do: use one printer on all replicas and in the reducer, or print with `%.17g`.
-func TestADecimalThatNoPrinterGivesStaysExact(t *testing.T) {
-	set := func(replica, total string) string {
-		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"id":"u:1","payload":{"op":"set","key":"k","ts":1,"value":12345678901234.567},`+
-			`"before":{"k":null},"after":{"k":{"id":"u:1","ts":1,"value":%s}}}`+"\n", replica, total)
-	}
-	s := newShell(t, roomOf(set("a", "12345678901234.567")+set("b", "12345678901234.566")))
-	s.expect(`cat r a => 0 12345678901234\.567`)
-	s.expect("bisect r => 1 split: .* event u:1")
-}
-
 func checkOfTotal(replica, total, ownHash string) string {
 	return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"time":"2026-03-01T02:00:00Z","check":{"cut":{},"state":{"total":%s}}%s}`+"\n", replica, total, ownHash)
 }

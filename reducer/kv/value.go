@@ -54,7 +54,7 @@ func (v *value) append(b []byte) []byte {
 	b = append(append(b, v.foreign...), '}')
 	b[start] = '{'
 	if v.foreign != nil {
-		b, _ = canon.Append(b[:start], bytes.Clone(b[start:])) // only sorts: every member is canonical
+		b, _ = canon.Faithful.Append(b[:start], bytes.Clone(b[start:])) // only sorts: every member is canonical
 	}
 	return b
 }

@@ -93,7 +93,7 @@ func (s server) appendBareAnswer(line, request []byte) ([]byte, error) {
 		case hasFields(key.After, 0) && string(key.After) != unchanged:
 			line = append(line, key.After...)
 		default: // it is indented, or no JSON at all
-			if line, err = canon.Append(line, key.After); err != nil {
+			if line, err = canon.Faithful.Append(line, key.After); err != nil {
 				return nil, err
 			}
 		}

@@ -51,15 +51,20 @@ func appendValue(line, value []byte) []byte {
 type reach struct {
 	beyond, reached, confined, unwatched, ordered, threw *bool
 	others                                               *[]string
+	isExact                                              bool // the answer's decimals must not be rounded
 }
 
 func reachOf(event reducer.Event) reach {
-	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Others}
+	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Others, event.Exact}
 }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
 func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) error {
-	answer, err := canon.Value(line)
+	form := canon.Usual
+	if asked.isExact {
+		form = canon.Exact
+	}
+	answer, err := form.Value(line)
 	if err != nil {
 		return private.Hide("its answer is not JSON", fmt.Errorf("%.200q: %w", line, err))
 	}

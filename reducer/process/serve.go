@@ -200,7 +200,7 @@ func appendHashes(b []byte, hashes [][]byte) (_ []byte, err error) {
 
 func (f fields) event(build string) (reducer.Event, error) {
 	id, badID := history.ParseID(string(canon.Text(f.id)))
-	payload, err := canon.Value(f.payload)
+	payload, err := canon.Faithful.Value(f.payload)
 	return reducer.Event{ID: id, Payload: payload, Build: build}, cmp.Or(badID, err)
 }
 
@@ -209,7 +209,7 @@ func readValue(text []byte) ([]byte, error) {
 	if canon.IsNull(text) {
 		return nil, nil
 	}
-	return canon.Value(text)
+	return canon.Faithful.Value(text)
 }
 
 // appendAnswer appends a reducer's value on one line.
@@ -217,7 +217,7 @@ func appendAnswer(b, value []byte) ([]byte, error) {
 	if len(value) == 0 {
 		return append(b, "null"...), nil
 	}
-	return canon.Append(b, value)
+	return canon.Faithful.Append(b, value)
 }
 
 // unheld stands in for a state of a build that a Holder doesn't hold.

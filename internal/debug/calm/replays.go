@@ -74,13 +74,15 @@ func (r *Replays) RunTogether(with reducer.Reducer) {
 		for _, c := range x.changes {
 			keys = append(keys, history.Change{Key: c.Key, Before: c.Before, After: c.Before})
 		}
-		calls[i] = reducer.Call{Event: reducer.Event{ID: x.id, Payload: x.payload, Build: cmp.Or(x.build, history.DefaultBuild)}, Keys: slices.Clip(keys[first:])}
+		build, isExact := history.ParseNumberMarks(cmp.Or(x.build, history.DefaultBuild))
+		calls[i] = reducer.Call{Event: reducer.Event{ID: x.id, Payload: x.payload, Build: build, Exact: isExact}, Keys: slices.Clip(keys[first:])}
 		each[i] = &calls[i]
 	}
 	batcher.ApplyAll(each)
 	r.respell()
 	for i := range calls {
-		r.records[i].isRight = calls[i].Err == nil && r.records[i].isExplained(func(key int) []byte { return calls[i].Keys[key].After })
+		isSigned := (&history.Record{Extra: &history.Extra{Build: r.records[i].build}}).HasNegativeZeros() // only a replay of its own gets the signs
+		r.records[i].isRight = calls[i].Err == nil && !isSigned && r.records[i].isExplained(func(key int) []byte { return calls[i].Keys[key].After })
 	}
 }
 
@@ -88,7 +90,7 @@ func (r *Replays) RunTogether(with reducer.Reducer) {
 func (r *Replays) respell() {
 	for i := range r.calls {
 		for j, recorded := range r.records[i].changes {
-			if key := &r.calls[i].Keys[j]; len(key.After) > 0 && string(key.After) != string(recorded.After) {
+			if key := &r.calls[i].Keys[j]; len(key.After) > 0 && string(key.After) != string(recorded.After) && !r.calls[i].Event.Exact {
 				key.After, _ = canon.Value(key.After)
 				if key.After == nil { // and so must not pass for an absent key
 					r.calls[i].Err = errReplay

@@ -82,7 +82,7 @@ func TryReducer(in *facts.Input, room *timeline.Room, claim *proof.Claim, witnes
 	for i, e := range twins {
 		if replayed, after, err := checked(i); err != nil {
 			return 0, err
-		} else if replayed == replay.Wrong || after[0].Threw && !after[0].Guessed {
+		} else if replayed == replay.Wrong && !replay.MayDifferInPrint(e, after) || after[0].Threw && !after[0].Guessed {
 			if varies, err := excusedByLuck(in, e, len(failed), deadline); err != nil {
 				return 0, err
 			} else if !varies {

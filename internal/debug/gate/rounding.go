@@ -111,5 +111,5 @@ func (g *Gate) replayHadAllDigits(found *finding.Finding) (*ruling.Doubt, error)
 	if barely, err := g.Replayer.MissesOnlyLastDigits(e); !barely || err != nil {
 		return nil, err
 	}
-	return ruling.Undecided("the reducer's outcome of event %s differs from its record only in a number's last digits, which may have been rounded in its inputs", e.ID), nil
+	return ruling.Undecided("the reducer's outcome of event %s differs from its record only in a number's last digits, which may have been printed otherwise, or rounded in its inputs", e.ID), nil
 }

@@ -87,6 +87,6 @@ func (w *whole) fill(restore *history.Record) error {
 		return err
 	}
 	restore.Extra.Whole, restore.Changes = true, []history.Change{{Key: history.WholeKey, After: w.value.Seen}}
-	restore.Extra.Snapshot, err = canon.Value(text)
+	restore.Extra.Snapshot, err = canon.Faithful.Value(text)
 	return err
 }

@@ -118,7 +118,7 @@ func (r *Replayer) wholeDependsOnOrder(e *timeline.Entry, s *wholeState) (bool, 
 	if !known {
 		return true, err
 	}
-	sorted, err := canonical(e.ID, text)
+	sorted, err := canonical(e.ID, formOf(e), text)
 	if err != nil {
 		return true, err
 	}
@@ -165,7 +165,7 @@ func (r *Replayer) stepApart(e *timeline.Entry, before Value) (after Value, left
 		return after, nil, err
 	}
 	if left, _, err = apart.State(after); err == nil {
-		left, err = canonical(e.ID, left)
+		left, err = canonical(e.ID, formOf(e), left)
 	}
 	return after, left, err
 }

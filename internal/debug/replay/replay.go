@@ -139,17 +139,21 @@ func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
 	return result.onItsKeys(), result.After, nil
 }
 
-// MissesOnlyLastDigits reports whether a replay gives a record's outcome but for errors that the rounding of its inputs may explain.
+// MissesOnlyLastDigits reports whether a replay gives a record's outcome but for errors that a printer, or the rounding of its inputs, may explain.
 func (r *Replayer) MissesOnlyLastDigits(e *timeline.Entry) (bool, error) {
 	const longDecimal = len("12345678901234.5")
 	mayBeRounded := func(value []byte) bool {
 		return slices.ContainsFunc(numeral.FindAll(value, -1), func(n []byte) bool { return len(n) >= longDecimal && bytes.Contains(n, []byte(".")) })
 	}
-	if !mayBeRounded(e.Payload) && !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return mayBeRounded(c.Before) }) {
+	hasLongInput := mayBeRounded(e.Payload) || slices.ContainsFunc(e.Changes, func(c history.Change) bool { return mayBeRounded(c.Before) })
+	if e.HasExactDecimals() || !hasLongInput && !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return longNumber.Match(c.After) }) {
 		return false, nil
 	}
 	verdict, after, err := r.Check(e)
-	return verdict == Wrong && slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool {
+	if verdict == Wrong && MayDifferInPrint(e, after) {
+		return true, err
+	}
+	return hasLongInput && verdict == Wrong && slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool {
 		return v.Status != Rejected && equalButForRounding(v.Seen, c.After)
 	}), err
 }
@@ -228,7 +232,7 @@ func (r *Replayer) Run(e *timeline.Entry, before []Value) (Result, error) {
 		result.After, result.Status = []Value{after}, after.Status
 		return result, err
 	}
-	return r.runKeyed(result)
+	return r.runInAnySpelling(result)
 }
 
 // Rekey returns an event's record for replay on other keys than it lists, which must be in order.
@@ -255,7 +259,7 @@ func keysWith(e *timeline.Entry, before []Value) []history.Change {
 
 // runKeyed completes a result that has its record and inputs.
 func (r *Replayer) runKeyed(result Result) (Result, error) {
-	e, before, said := result.Record, result.Before, new(reach)
+	e, before, said := result.Record, result.Before, &reach{spelling: result.spelling}
 	keys := keysWith(e, before)
 	understood, err := r.call(e, keys, said)
 	result.said = *said
@@ -274,7 +278,7 @@ func (r *Replayer) runKeyed(result Result) (Result, error) {
 		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
 			continue
 		}
-		if after[i].Seen, err = canonical(e.ID, keys[i].After); err != nil {
+		if after[i].Seen, err = canonical(e.ID, formOf(e), keys[i].After); err != nil {
 			return result, err
 		}
 		after[i].Seen = asStored(e, keys, after[i].Seen, e.Changes[i].After)
@@ -288,7 +292,7 @@ func (r *Replayer) runKeyed(result Result) (Result, error) {
 	}
 	if slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.After) }) {
 		r.standing.noteReproduced(e)
-	} else if said.ordered && !r.standing.isHopeless() {
+	} else if said.ordered && result.spelling == nil && !r.standing.isHopeless() {
 		if depends, err := r.dependsOnOrder(e, keys); depends {
 			r.standing.mayFit.Store(true)
 			return result.failed(Unsure), err
@@ -343,6 +347,7 @@ func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value, guess b
 type reach struct {
 	beyond, reached, confined, unwatched, ordered, threw bool
 	others                                               []string
+	spelling                                             *spelling // that it is asked in, or nil
 }
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
@@ -353,14 +358,28 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
 		event.Reached, event.Unwatched, event.Others = &reach.reached, &reach.unwatched, &reach.others
 	}
-	if r.await != nil {
-		return guard(e.ID, func() error { return r.applyInBatch(event, keys) })
+	if reach != nil && reach.spelling != nil {
+		return reach.spelling.apply(r, event, keys)
+	} else if signs := signsOf(e, keys); signs != nil {
+		return signs.apply(r, event, keys)
 	}
-	return guard(e.ID, func() error { return r.reducer.Apply(event, keys) })
+	return r.apply(event, keys)
+}
+
+func (r *Replayer) apply(event reducer.Event, keys []history.Change) (understood bool, err error) {
+	if r.await != nil {
+		return guard(event.ID, func() error { return r.applyInBatch(event, keys) })
+	}
+	return guard(event.ID, func() error { return r.reducer.Apply(event, keys) })
 }
 
 func eventOf(e *timeline.Entry) reducer.Event {
-	return reducer.Event{ID: e.ID, Payload: e.Payload, Build: e.MarkedBuild()}
+	build, isExact := history.ParseNumberMarks(e.MarkedBuild())
+	event := reducer.Event{ID: e.ID, Payload: e.Payload, Build: build, Exact: isExact}
+	if e.Whole() {
+		event.Payload = e.AsWritten().Payload
+	}
+	return event
 }
 
 // guard runs the reducer's code for an event.
@@ -376,11 +395,11 @@ func guard(id history.ID, run func() error) (understood bool, err error) {
 	return err == nil, nil
 }
 
-func canonical(id history.ID, value []byte) ([]byte, error) {
+func canonical(id history.ID, form canon.Form, value []byte) ([]byte, error) {
 	if len(value) == 0 {
 		return nil, nil
 	}
-	value, err := canon.Value(value)
+	value, err := form.Value(value)
 	if err != nil {
 		return nil, private.Hide(fmt.Sprintf("the reducer's answer for event %q is not JSON", id), err)
 	}

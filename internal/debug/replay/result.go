@@ -14,10 +14,11 @@ type Result struct {
 	Status        Status
 
 	said     reach
-	brokeOff bool // it threw, and what that left is why it is Unsure
-	hadAll   bool // no key of the state was left out
-	isUnmade bool // it only stands for a replay whose wants are known
-	settled  bool // what it still asks for is known to be absent
+	spelling *spelling // nil for the canonical one
+	brokeOff bool      // it threw, and what that left is why it is Unsure
+	hadAll   bool      // no key of the state was left out
+	isUnmade bool      // it only stands for a replay whose wants are known
+	settled  bool      // what it still asks for is known to be absent
 }
 
 func (x Result) failed(status Status) Result {
@@ -41,6 +42,8 @@ func (x Result) Verdict() Verdict {
 		return Unknown
 	case x.brokeOff:
 		return Wrong
+	case x.Status == Sure && MayDifferInPrint(x.Record, x.After):
+		return Unknown
 	}
 	return x.onItsKeys()
 }

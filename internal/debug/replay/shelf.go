@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
 )
 
@@ -259,7 +260,7 @@ func (r *Replayer) send(l *loaded, more ...reducer.Event) ([]hashes, error) {
 	}
 	reached := make([]hashes, len(given))
 	for i := 0; i < len(given) && err == nil; i++ {
-		if reached[i].hash, err = canonical(events[i].ID, given[i]); own != nil {
+		if reached[i].hash, err = canonical(events[i].ID, canon.Usual, given[i]); own != nil {
 			reached[i].own, r.shelf.hides = bytes.Clone(own[i]), true
 		}
 	}

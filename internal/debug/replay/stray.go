@@ -137,7 +137,7 @@ func (l *lookout) replayBeside(state map[string][]byte, e *timeline.Entry, after
 		if bytes.Equal(c.After, want) {
 			continue
 		}
-		got, err := canonical(e.ID, c.After)
+		got, err := canonical(e.ID, formOf(e), c.After)
 		if err != nil {
 			return "", err
 		}

@@ -24,7 +24,7 @@ func (r *Replayer) View(near *timeline.Entry, state []byte) []byte {
 	}
 	keys := []history.Change{{Key: history.WholeKey, Before: state, After: state}, {Key: HashKey}, {Key: reducer.ViewKey}}
 	if understood, _ := r.call(event, keys, nil); understood { // the event needn't suit this state
-		if view, _ := canonical(event.ID, keys[2].After); view != nil {
+		if view, _ := canonical(event.ID, canon.Usual, keys[2].After); view != nil {
 			return view
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
@@ -109,7 +110,7 @@ func (r *Replayer) step(e *timeline.Entry, s *wholeState, next func(most int) []
 		return r.rejection(e, s, reach.threw, err)
 	}
 	r.shelf.ordered = r.shelf.ordered || reach.ordered
-	hash, err := canonical(e.ID, keys[1].After)
+	hash, err := canonical(e.ID, canon.Usual, keys[1].After)
 	return (&wholeState{hashes: hashes{hash: hash}, text: keys[0].After, exact: s.exact}).value(), err
 }
 
@@ -154,7 +155,7 @@ func (r *Replayer) resolve(v Value) (*wholeState, error) {
 			path = append(path, e)
 		}
 		if e.Whole() && e.Extra.Snapshot != nil {
-			s = &wholeState{text: e.Extra.Snapshot}
+			s = &wholeState{text: e.AsWritten().Extra.Snapshot}
 		} else if text, lent := r.lent[placeOf(e)]; lent {
 			s = &wholeState{text: text}
 		}

@@ -49,9 +49,9 @@ func (p parser) appendWhole() ([]byte, error) {
 // canonical value. That is quicker than Append and then Members, but the names
 // come in src's order, and repeats among them are the caller's to refuse. They
 // and their values lie in src, or in buffer, which Fields returns for another call.
-// Sole says that the value is an object of one member, which SoleMember takes apart.
-func Fields(buffer, src []byte, visit func(name, value []byte, sole bool)) ([]byte, error) {
-	p := parser{src: src, out: buffer[:0]}
+// Sole says that the value is an object of one member, which SoleMember takes apart. It also reports whether some number had a Spelling that isn't Plain.
+func (f Form) Fields(buffer, src []byte, visit func(name, value []byte, sole bool)) (_ []byte, hadSpelling bool, _ error) {
+	p := parser{src: src, out: buffer[:0], form: f}
 	if !p.take('{') {
 		p.want("an object")
 	}
@@ -75,18 +75,21 @@ func Fields(buffer, src []byte, visit func(name, value []byte, sole bool)) ([]by
 	if p.err == nil && p.closeObject() {
 		p.end()
 	}
-	return p.out, p.err
+	return p.out, p.hadSpelling, p.err
 }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 // Value returns the canonical form of src: src itself, with no allocation, if
 // it is canonical already.
-func Value(src []byte) ([]byte, error) {
+func Value(src []byte) ([]byte, error) { return Usual.Value(src) }
+
+// Value is the package's Value in this form.
+func (f Form) Value(src []byte) ([]byte, error) {
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
 	var err error
-	if *buffer, err = Append((*buffer)[:0], src); err != nil {
+	if *buffer, err = f.Append((*buffer)[:0], src); err != nil {
 		return nil, err
 	}
 	if bytes.Equal(*buffer, src) {
@@ -106,7 +109,9 @@ type parser struct {
 	err         error
 	respell     func(out, number []byte) []byte // if set, it appends each number that a double can hold
 	roundsShort bool                            // as the Rounding of that name
+	form        Form
 	edit        edit
+	hadSpelling bool // some number had one that isn't Plain
 	sole        bool // the object that ended last had one member
 }
 

@@ -61,15 +61,31 @@ func (p *parser) number() bool {
 		p.at = start
 		return p.fail("a number with an exponent past 10^18")
 	}
+	mark := len(p.out)
+	p.appendNumber(d, literal, integer)
+	isNegativeZero := len(d.digits) == 0 && literal[0] == '-'
+	if hasSpelling := isNegativeZero || !integer && d.point <= plainDigits && isPlainWhole(p.out[mark:]); !hasSpelling {
+		return true
+	} else if p.hadSpelling = true; p.form == Faithful && isNegativeZero {
+		p.out = append(p.out[:mark], negativeZero...)
+	} else if p.form == Faithful {
+		p.out = append(p.out, noFraction...)
+	}
+	return true
+}
+
+// appendNumber takes a literal, its value, and whether it has neither a fraction nor an exponent.
+func (p *parser) appendNumber(d decimal, literal []byte, integer bool) {
 	if len(d.digits) == 0 {
 		p.out = append(p.out, '0')
-		return true
+		return
 	}
 	double, isDouble := d.double(literal)
 	switch {
 	case !isDouble:
 		p.out = d.append(p.out)
-	case !integer && (p.roundsShort || d.isPrintOf(double)):
+	case !integer && p.form != Usual && CompareNumbers(jsontext.AppendFloat(make([]byte, 0, 32), double, 64), literal) == 0,
+		!integer && p.form == Usual && (p.roundsShort || d.isPrintOf(double)):
 		p.out = jsontext.AppendFloat(p.out, double, 64)
 	case !integer && d.point >= int64(len(d.digits)): // as it would be kept if it were written so, whatever its length
 		p.out = d.appendPlain(p.out)
@@ -81,7 +97,6 @@ func (p *parser) number() bool {
 			p.out = append(p.out[:mark], literal...)
 		}
 	}
-	return true
 }
 
 // plainDigits is the length up to which ECMAScript writes a whole number without an exponent.

@@ -51,16 +51,7 @@ func (r Rounding) Alike(a, b []byte) bool {
 // MayRoundTo reports whether some spelling of a canonical value was stored as another. It allows
 // more than Alike: a whole number was rounded too if it had a fraction or an exponent.
 func (r Rounding) MayRoundTo(value, stored []byte) bool {
-	hollow := func(value []byte) (rest []byte, numbers [][]byte) {
-		rest, _ = appendRespelt(nil, value, func(out, number []byte) []byte {
-			numbers = append(numbers, number)
-			return append(out, '0')
-		})
-		return rest, numbers
-	}
-	rest, numbers := hollow(value)
-	storedRest, storedNumbers := hollow(stored)
-	return bytes.Equal(rest, storedRest) && slices.EqualFunc(numbers, storedNumbers, func(number, stored []byte) bool {
+	return bytes.Equal(withoutNumbers(value), withoutNumbers(stored)) && slices.EqualFunc(numbersOf(value), numbersOf(stored), func(number, stored []byte) bool {
 		return r.Alike(number, stored) || bytes.Equal(r.withFraction(number), stored)
 	})
 }

@@ -13,6 +13,7 @@ import (
 // nil, the line also gives it, as "hash", and a recorder's stamp, as
 // "captured". Parse ignores both, so the line records the same content again.
 func Append(b []byte, room, replica string, r *history.Record, state *history.StateHash) []byte {
+	r = r.AsWritten()
 	b = strconv.AppendUint(append(appendNames(b, room, replica), `,"pos":`...), uint64(r.Pos), 10)
 	switch r.Kind {
 	case history.Event:

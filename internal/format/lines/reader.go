@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // MaxBytes is the longest line that is read, not counting what Append adds for a state.
@@ -99,6 +100,12 @@ func (r *Reader) split(data []byte, atEOF bool) (advance int, token []byte, err 
 
 // InDialogue has it read what only a host that answers questions writes.
 func (r *Reader) InDialogue() { r.parser.dialogue = true }
+
+// WithExactDecimals has it round no decimal, and mark each record so.
+func (r *Reader) WithExactDecimals() { r.parser.form = canon.Exact }
+
+// ReadAs has it take numbers as another reader does.
+func (r *Reader) ReadAs(other *Reader) { r.parser.form = other.parser.form }
 
 // EndsBlank reports whether the last line so far was empty.
 func (r *Reader) EndsBlank() bool { return r.blank }

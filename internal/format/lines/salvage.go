@@ -50,7 +50,7 @@ func (s *salvage) scan(part []byte) {
 
 func (s *salvage) endMember() {
 	if len(s.member) <= maxMemberBytes {
-		_, _ = canon.Fields(nil, slices.Concat([]byte("{"), s.member, []byte("}")), func(name, value []byte, _ bool) {
+		_, _, _ = canon.Usual.Fields(nil, slices.Concat([]byte("{"), s.member, []byte("}")), func(name, value []byte, _ bool) {
 			if field := s.found.named(name); field == &s.found.room || field == &s.found.replica || field == &s.found.pos {
 				s.ambiguous, *field = s.ambiguous || *field != nil, value
 			}

@@ -102,13 +102,17 @@ func TestDecimalsThatAnOlderRecorderRoundedAreNoSplit(t *testing.T) {
 	for name, c := range map[string]struct {
 		recorder release
 		code     int
-	}{"old": {old, 0}, "new": {now, 1}} {
+	}{"old": {old, 0}, "new": {now, 3}} {
 		s.record(c.recorder, 0, append(totals(name, "a", exactTotal, false), totals(name, "b", roundedTotal, false)...))
-		s.record(c.recorder, 2*c.code, totals(name, "a", roundedTotal, false))
+		s.record(c.recorder, min(c.code, 2), totals(name, "a", roundedTotal, false))
 		s.run(now, c.code, "bisect", name, "--exhaustive")
 		s.run(c.recorder, 0, "export", name, "--out", name)
 		s.run(now, c.code, "bisect", name, "--local", name, "--exhaustive")
 	}
+	s.record(now, 0, append(totals("exact", "a", exactTotal, false), totals("exact", "b", roundedTotal, false)...), "--exact-decimals")
+	s.run(now, 1, "bisect", "exact", "--exhaustive")
+	s.run(now, 0, "export", "exact", "--out", "exact")
+	s.run(now, 1, "bisect", "exact", "--local", "exact", "--exhaustive")
 	s.run(now, 0, "replay", "old", "a")
 }
 

@@ -96,6 +96,9 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 		f    = &feeder{in: in, acks: acks, live: !w.Complete && !in.is(0), turn: make(chan struct{}, 1), logs: map[logName]*fedLog{}, torn: map[string]uint64{}}
 		err  error
 	)
+	if options.ExactDecimals {
+		in.WithExactDecimals()
+	}
 	refused, refuse := context.WithCancelCause(context.Background()) // by the first error in a complete input
 	defer refuse(nil)
 	if f.live {

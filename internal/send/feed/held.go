@@ -107,7 +107,9 @@ func (f *feeder) release() error {
 	if _, err := f.held.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return f.each(lines.NewReader(f.held.file), func(line *lines.Line, number uint64) error {
+	held := lines.NewReader(f.held.file)
+	held.ReadAs(f.in.Reader)
+	return f.each(held, func(line *lines.Line, number uint64) error {
 		hook.TagNextRun(f.rec, f.held.tagAt(number))
 		return f.take(line, number)
 	})

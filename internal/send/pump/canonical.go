@@ -39,11 +39,12 @@ type canonicaliser struct {
 	values   []byte // what the last record's JSON points into
 	err      error
 	rounding canon.Rounding
+	isExact  bool
 }
 
 // rewrite rounds numbers as the release that began the run did, since that may have sent the same record already.
 func (c *canonicaliser) rewrite(r *history.Record, rounding canon.Rounding) error {
-	c.values, c.err, c.rounding = c.values[:0], nil, rounding
+	c.values, c.err, c.rounding, c.isExact = c.values[:0], nil, rounding, r.HasExactDecimals()
 	slices.SortFunc(r.Parents, history.ID.Compare)
 	r.Parents = slices.Compact(r.Parents)
 	if r.Kind == history.Event {
@@ -95,7 +96,7 @@ var null = []byte("null")
 const pairedBytes = 128
 
 func (c *canonicaliser) change(change *history.Change) {
-	if c.rounding == canon.Printed && min(len(change.Before), len(change.After)) >= pairedBytes {
+	if c.rounding == canon.Printed && !c.isExact && min(len(change.Before), len(change.After)) >= pairedBytes {
 		values, middle, ok := canon.AppendPair(c.values, change.Before, change.After)
 		if ok { // or else value finds the cause
 			change.Before, change.After = present(values[len(c.values):middle]), present(values[middle:])
@@ -116,8 +117,12 @@ func present(value []byte) []byte {
 // value returns a value's canonical form, which is nil for an absent one.
 func (c *canonicaliser) value(name string, src []byte) []byte {
 	start := len(c.values)
+	appendCanonical := c.rounding.Append
+	if c.isExact {
+		appendCanonical = canon.Exact.Append
+	}
 	var err error
-	if c.values, err = AppendValue(c.values, src, c.rounding.Append); err != nil {
+	if c.values, err = AppendValue(c.values, src, appendCanonical); err != nil {
 		c.err = Invalid("the JSON of %.80q: %v", name, err)
 	}
 	if len(c.values) == start {

@@ -21,11 +21,12 @@ func (w *writer) mayBeHeld(pos history.Pos) bool {
 // comparison is a log's next entries, for as long as they are at consecutive positions that may be held.
 type comparison struct {
 	protocol.CompareRequest
-	tags, ends []uint64 // of each entry, and the offset after it
+	tags, ends []uint64                // of each entry, and the offset after it
+	plain      map[int]protocol.Digest // by index, of each record that has a mark of floats, as it is without
 }
 
 func (r *reader) comparison(w *writer) (c comparison) {
-	c.Log, c.Rounded = w.log.id, map[int]protocol.Digest{}
+	c.Log, c.Rounded, c.plain = w.log.id, map[int]protocol.Digest{}, map[int]protocol.Digest{}
 	c.Printed, c.Short = w.rounding() == canon.Printed, map[int]protocol.Digest{}
 	size, unread, seen := 0, w.unread, w.seen
 	r.scan(w, func(pos history.Pos, e entry) bool {
@@ -38,6 +39,9 @@ func (r *reader) comparison(w *writer) (c comparison) {
 		if content := r.decode(w, pos, &e); content != nil {
 			c.From, c.Filling, c.Digests = pos-history.Pos(n), pos > w.progress.Pos, append(c.Digests, protocol.DigestOf(content))
 			c.tags, c.ends, size = append(c.tags, e.tag), append(c.ends, e.end), size+len(content)
+			if r.record.HasFloats() {
+				c.plain[n] = protocol.DigestOf(r.record.WithoutFloats().AppendContent(nil))
+			}
 			if rounded := r.record.Rounded().AppendContent(nil); !bytes.Equal(rounded, content) {
 				c.Rounded[n] = protocol.DigestOf(rounded)
 				if short := r.record.Respelt(canon.Short.Round).AppendContent(nil); !bytes.Equal(short, content) {
@@ -60,10 +64,29 @@ func (w *writer) compareWithSaved(c *comparison) (protocol.CompareReply, error) 
 	}
 	p := w.log.recorder.pump
 	reply, err := p.link.Compare(p.ctx, c.CompareRequest)
+	if _, hasFloats := c.plain[reply.Same]; err == nil && hasFloats && !reply.InGap {
+		return c.comparePlain(p, reply)
+	}
 	for i := reply.Expired; err == nil && w.recall != nil && !c.Filling && i < min(reply.Same, len(c.Digests)); i++ {
 		w.recall.note(c.From+history.Pos(i), c.Digests[i])
 	}
 	return reply, err
+}
+
+// comparePlain asks again from a record that has differed, since 1.0 equals 1 and an earlier release stored no such mark.
+// If that takes it further, the comparison ends where this reply does, and the next has the marks again.
+func (c *comparison) comparePlain(p *pump, first protocol.CompareReply) (protocol.CompareReply, error) {
+	for i, digest := range c.plain {
+		if i >= first.Same {
+			c.Digests[i] = digest
+		}
+	}
+	reply, err := p.link.Compare(p.ctx, c.CompareRequest)
+	if err != nil || reply.Same <= first.Same {
+		return first, err
+	}
+	c.tags = c.tags[:min(reply.Same, len(c.tags))]
+	return reply, nil
 }
 
 // compare checks the next entries against what is saved. If one fails, w.unread is past it.

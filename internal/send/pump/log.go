@@ -177,8 +177,22 @@ func (l *Log) stamp(r *history.Record) int64 {
 	return l.recorder.options.Now().UnixMilli()
 }
 
+// markNumbers comes before the spool, so that whichever release sends an entry gives it the same marks.
+func (l *Log) markNumbers(r *history.Record) {
+	if r.Kind != history.Event && r.Extra == nil { // which checkShape refuses
+		return
+	}
+	if l.recorder.options.ExactDecimals {
+		r.MarkExactDecimals()
+	}
+	r.MarkNegativeZeros()
+}
+
 // Append spools a record, with an entry's flags. The tag comes back in an Error about it.
 func (l *Log) Append(r *history.Record, tag uint64, flags byte) error {
+	if flags&EntryCanonical == 0 {
+		l.markNumbers(r)
+	}
 	buffer := buffers.Get().(*[]byte)
 	*buffer = appendEntry((*buffer)[:0], r, l.stamp(r), tag, flags)
 	flaw := checkShape(r, len(*buffer))

@@ -120,6 +120,7 @@ func (r *Recorder) admitAsker() (release func()) {
 // A check comes also from a server that has yet to learn that its replica has moved. It changes no state, so it
 // doesn't count as a record that the host has given, by whose time a second writer is known.
 func (l *Log) Report(steps uint64, r *history.Record) error {
+	l.markNumbers(r)
 	entry := appendEntry(nil, r, l.stamp(r), 0, 0)
 	if err := checkShape(r, len(entry)); err != nil {
 		return err

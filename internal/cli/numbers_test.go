@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/reducer"
+)
+
+// setting is a line of an event that stores a number, with no position.
+func setting(replica, given, stored string) string {
+	return fmt.Sprintf(`{"room":"r","replica":%q,"id":"u:1","payload":{"op":"set","key":"k","ts":1,"value":%s},`+
+		`"before":{"k":null},"after":{"k":{"id":"u:1","ts":1,"value":%s}}}`+"\n", replica, given, stored)
+}
+
+func captureOf(t *testing.T, lines string, flags ...string) capture {
+	c := capture{t, t.TempDir()}
+	c.run(lines, 0, "saved", append([]string{"record"}, flags...)...)
+	return c
+}
+
+// ask is run with a reducer in Go.
+func (c capture) ask(r reducer.Reducer, wantCode int, mention string, args ...string) {
+	c.Helper()
+	var said strings.Builder
+	if code := (&App{Stdout: &said, Stderr: &said, Reducer: r}).Run(c.Context(), append(args, "--local", c.dir)); code != wantCode || !strings.Contains(said.String(), mention) {
+		c.Errorf("%v: exit %d, want %d and %q in:\n%.1000s", args, code, wantCode, mention, &said)
+	}
+}
+
+func TestOnlyExactRunsAreConvictedOnNumbersThatMayBeOneDouble(t *testing.T) {
+	for name, pair := range map[string][2]string{
+		"a last digit that is printed wrongly": {"12345678901234.567", "12345678901234.566"},
+		"a whole double in two prints":         {"36028797018963992", "36028797018963990"},
+	} {
+		one, other := pair[0], pair[1]
+		for kind, b := range map[string]string{"misapplied": setting("b", one, other), "content": setting("b", other, other)} {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				c := captureOf(t, setting("a", one, one)+b)
+				c.run("", 0, one, "cat", "r", "a")
+				c.run("", 3, "may be one double", "bisect", "r")
+				captureOf(t, setting("a", one, one)+b, "--exact-decimals").run("", 1, `"kind":"`+kind, "bisect", "r", "--json")
+			})
+		}
+		t.Run(name+"/a load", func(t *testing.T) {
+			load := `{"room":"r","replica":"b","restore":{"cut":{"u":1},"state":{"k":{"id":"u:1","ts":1,"value":` + other + `}},"from":{"replica":"a","pos":2}}}` + "\n"
+			check := `{"room":"r","replica":"a","check":{"cut":{"u":1},"state":{"k":{"id":"u:1","ts":1,"value":` + one + `}}}}` + "\n"
+			captureOf(t, setting("a", one, one)+check+load).run("", 3, "may be one double", "bisect", "r")
+			captureOf(t, setting("a", one, one)+check+load, "--exact-decimals").run("", 1, `"kind":"drift"`, "bisect", "r", "--json")
+		})
+	}
+	captureOf(t, setting("a", "36028797018963992", "36028797018963992")+setting("b", "36028797018963992", "36028797018963992.0")).run("", 3, "one double", "bisect", "r")
+	for _, ids := range [][2]string{{"9007199254740993", "9007199254740992"}, {"36028797018963992", "36028797018963991"}, {"0.5", "0.5000000000000001"}} {
+		captureOf(t, setting("a", ids[0], ids[0])+setting("b", ids[0], ids[1])).run("", 1, "b misapplied", "bisect", "r")
+	}
+}
+
+func TestAWholeDoubleEqualsItselfWithAPoint(t *testing.T) {
+	OpenBug(t, "whole-double-differs-from-itself-with-a-point")
+	captureOf(t, setting("a", "36028797018963992", "36028797018963992")+setting("b", "36028797018963992", "36028797018963992.0")).run("", 0, "agree", "bisect", "r")
+}
+
+func TestExactDecimalsThatLookLikeOneDoubleDiffer(t *testing.T) {
+	const long = "0.10000000000000001"
+	lines := setting("a", long, long) + setting("b", long, "0.1")
+	captureOf(t, lines).run("", 0, "agree", "bisect", "r")
+
+	c := captureOf(t, lines, "--exact-decimals")
+	c.run("", 1, "b misapplied", "bisect", "r")
+	c.run("", 1, "b misapplied", "bisect", "r", "--reducer-cmd", `while read -r l; do echo '{"after":{"k":{"id":"u:1","ts":1,"value":`+long+`}}}'; done`)
+	copied := captureOf(t, c.run("", 0, long, "cat", "r", "a")+c.run("", 0, "", "cat", "r", "b"))
+	copied.run("", 1, "b misapplied", "bisect", "r")
+}
+
+func TestAReplayGetsTheSignOfAZero(t *testing.T) {
+	facing := func(replica, speed string, facing int) string {
+		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"restore":{"cut":{},"state":{"age":0,"speed":%s}}}`+"\n"+
+			`{"room":"r","replica":%[1]q,"pos":2,"id":"u:1","payload":0,"before":{"speed":%[2]s,"facing":null,"age":0},"after":{"speed":%[2]s,"facing":%d,"age":0}}`+"\n", replica, speed, facing)
+	}
+	const bySign = `while read -r l; do case $l in *'"build"'*) exit 1;; *'"age":0,'*'"speed":-0.0'*) f=-1;; *) f=1;; esac; echo "{\"after\":{\"facing\":$f},\"confined\":true}"; done`
+	healthy := captureOf(t, facing("a", "-0.0", -1)+facing("b", "-0", -1))
+	healthy.run("", 0, "agree", "bisect", "r", "--reducer-cmd", bySign)
+	healthy.run("", 0, "reproduced", "compare", "--reducer-cmd", bySign)
+
+	said := captureOf(t, facing("a", "-0.0", -1)+facing("b", "0.0", 1)).run("", 1, `"kind":"disputed"`, "bisect", "r", "--json", "--reducer-cmd", bySign)
+	Equal(t, "a replica is blamed", strings.Contains(said, `"kind":"misapplied"`), false)
+	captureOf(t, facing("a", "-0.0", -1)+facing("b", "-0.0", 1)).run("", 1, "b misapplied", "bisect", "r", "--reducer-cmd", bySign)
+
+	for _, sent := range [][2]string{{"0", "-0.0"}, {"-0.0", "0"}} { // as an earlier release stored it, or sends it again
+		c := captureOf(t, facing("a", sent[0], 1))
+		c.run(facing("a", sent[1], 1), 0, `"saved":2`, "record")
+		c.run(facing("a", sent[1], -1), 2, "", "record")
+	}
+}
+
+func TestAReplayGetsAWholeFloatAsItWasWritten(t *testing.T) {
+	adding := func(replica, id, kilos, before, after string) string {
+		return fmt.Sprintf(`{"room":"r","replica":%q,"id":%q,"payload":%s,"before":{"parcel":%s},"after":{"parcel":%s}}`+"\n", replica, id, kilos, before, after)
+	}
+	parcel := func(kilos string) string { return fmt.Sprintf(`{"kilos":%s,"label":"%[1]s kg"}`, kilos) }
+	lines := adding("a", "v:1", "1.0", "null", parcel("1.0")) + adding("a", "u:1", "2", parcel("1.0"), parcel("3.0")) + adding("b", "u:1", "2", "null", parcel("2"))
+	c := captureOf(t, lines+adding("b", "v:1", "1.0", parcel("2"), parcel("3.0")))
+	python := reducer.Func("as Python adds", func(event reducer.Event, state reducer.State) error {
+		kilos := [][]byte{event.Payload}
+		if had := state.Get("parcel"); had != nil {
+			kilos = append(kilos, canon.Member(had, "kilos"))
+		}
+		total, digits := 0.0, 0
+		for _, number := range kilos {
+			total, digits = total+Must(strconv.ParseFloat(string(number), 64)), max(digits, bytes.Count(number, []byte(".")))
+		}
+		state.Set("parcel", []byte(parcel(strconv.FormatFloat(total, 'f', digits, 64))))
+		return nil
+	})
+	c.ask(python, 0, "agree", "bisect", "r", "--exhaustive")
+	c.ask(python, 0, "reproduced", "compare")
+	c.run("", 0, `"payload":1.0,"before":{"parcel":null}`, "cat", "r", "a")
+
+	faulty := captureOf(t, lines+adding("b", "v:1", "1.0", parcel("2"), parcel("4.0")))
+	faulty.ask(python, 1, "b misapplied event v:1", "bisect", "r")
+}
+
+func TestAReducerThatComparesBytesConvictsNobodyOnAnEscape(t *testing.T) {
+	greatest := func(event reducer.Event, state reducer.State) error {
+		if bytes.Compare(event.Payload, state.Get("title")) > 0 {
+			state.Set("title", event.Payload)
+		}
+		return nil
+	}
+	var lines strings.Builder
+	for replica, titles := range map[string][]string{"a": {"R&D", "RFC"}, "b": {"RFC", "R&D"}} {
+		state := reducer.Map{}
+		for _, title := range titles {
+			payload := Must(json.Marshal(title))
+			change := Must(reducer.Track(state, reducer.Event{Payload: payload}, greatest))[0]
+			fmt.Fprintf(&lines, `{"room":"r","replica":%q,"id":"%s:1","payload":%s,"before":{"title":%s},"after":{"title":%s}}`+"\n", replica, title, payload, cmp.Or(string(change.Before), "null"), change.After)
+		}
+	}
+	captureOf(t, lines.String()).ask(reducer.Func("greatest", greatest), 0, "agree", "bisect", "r", "--exhaustive")
+}
