@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/compare"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
@@ -94,6 +95,9 @@ func describeComparison(r compare.Result) string {
 	line += fmt.Sprintf(": first at event %s, position %d of %s, build %s", render.Name(r.First.String()), r.Pos, render.Name(r.Replica), render.Name(r.Build))
 	if len(r.Keys) > 0 {
 		line += ", in " + render.Line(strings.Join(r.Keys, ", "))
+	}
+	if r.Nondeterministic {
+		line += "; " + replay.ErrVaries.Error()
 	}
 	if r.Detail != "" {
 		line += "; or earlier, since " + render.Line(r.Detail)

@@ -6,13 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/splitpoint/internal/debug/ask"
-	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/rebuild"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/replay"
-	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -40,9 +36,9 @@ unknown, or values that no record gives.`,
 		var rebuilt *rebuild.Result
 		err := reducers.replaying(cmd.Context(), func(r *replay.Replayer) error {
 			defer r.Close()
-			query.Replica, query.Replayer = args[1], r
+			query.Room, query.Replica, query.Replayer = args[0], args[1], r
 			return from.with(cmd.Context(), func(src source.Source) (err error) {
-				rebuilt, err = app.rebuild(cmd.Context(), src, args[0], query)
+				rebuilt, err = app.rebuild(cmd.Context(), src, query)
 				return err
 			})
 		})
@@ -56,21 +52,11 @@ unknown, or values that no record gives.`,
 	return cmd
 }
 
-func (app *App) rebuild(ctx context.Context, src source.Source, name string, query rebuild.Query) (rebuilt *rebuild.Result, err error) {
+func (app *App) rebuild(ctx context.Context, src source.Source, query rebuild.Query) (*rebuild.Result, error) {
 	bar := app.startProgress("rebuilding")
 	defer bar.Stop()
 	query.Progress = bar.Update
-	span := verdict.Span{Room: name, Replicas: []string{query.Replica}, AtItsEnd: true}
-	err = inspect.ReadCovered(source.InBulk(source.ForQuestion(ctx, nil)), src, span, func(room *timeline.Room, covered *verdict.Coverage) error {
-		if _, err := ask.FindLogs(room, query.Replica); err != nil {
-			return err
-		} else if err := covered.Require(); err != nil {
-			return err
-		}
-		rebuilt, err = rebuild.Replica(room, query)
-		return err
-	})
-	return rebuilt, err
+	return rebuild.Replica(ctx, src, query)
 }
 
 func describeRebuilding(r *rebuild.Result) string {

@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/compare"
+	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/rebuild"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -52,6 +57,22 @@ func TestRebuild(t *testing.T) {
 		"one that was sound":              {"b: x1-6 x7! x8-9 expire=4", "--since b:5", nine},
 		"an expired key":                  {"b: y1-2 x1-6 x7! x8-9 expire=4", "--since b:5", `3 \(expired\)`},
 		"one that a check lists":          {"b: y1-2 x1-6 x7! check x8-9 expire=4", "--since b:5", `0 "state":{"x":{"count":9},"y":{"count":2}}`},
+		"a spoilt load after --since":     {"a: x1-6 \n b: at=50 from=a:6! x7-9", "--since T20", nine},
+		"one at --since":                  {"a: x1-6 \n b: from=a:6! x7-9", "--since b:1", nine},
+		"one before it":                   {"a: x1-6 \n b: from=a:6! x7-9", "--since b:2", `0 "count":16}`},
+		"an expired source":               {"a: x1-3 x4! expire=4 \n b: from=a:4 x5! x6-9", "", `3 ran before retention begins too`},
+		"one from before --since":         {"a: x1-4 expire=4 \n b: at=50 from=a:4 x5! x6-9", "--since T20", nine},
+		"a peer's wrong outcome":          {"a: x1-2 x3! x4-9 \n b: x1-2 x3! x4-9 expire=4", "", `3 wrong outcome at position 3 of replica "a"`},
+		"a peer's other state":            {"a: x1-9 \n b: x1-2 x3! x4-9 expire=4", "", `3 "a" had another with the same events`},
+		"a peer that bears it out":        {"a: x1-9 \n b: x1-9 expire=4", "", nine},
+		"a load that may be a mend":       {"b: x1-6 from=b:6! x7-9 expire=4", "", `3 may mend what went wrong`},
+		"a changed load with no source":   {"z: x1-2_ check expire=1 \n a: load=z:1 x3! x4 \n c: load=z:1 x3! x4 \n b: load=a:3! x5-9", "--since a:1", nine},
+		"a drift after a hash":            {"b: y1_ x1-4_ hash x5 drift=y x6-9 check", "", `3 don't add up to the hash`},
+		"none after one":                  {"b: y1_ x1-4_ hash x5! x6-9 check", "", `0 "state":{"x":{"count":9},"y":{"count":1}}`},
+		"a drift that only a hash shows":  {"b: x1-9 drift hash", "", `0 left out, the first to the state by position 10`},
+		"a silent end":                    {"b: x1-9 silent", "", `3 from 10 on \(unflushed\)`},
+		"a sealed one":                    {"b: x1-9 sealed", "", `3 sealed after position 9`},
+		"a peer's":                        {"a: x1-4 silent \n b: x1-9", "", nine},
 		"an unknown replica":              {"a: x1", "", `2 no such replica`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -65,7 +86,7 @@ func TestRebuild(t *testing.T) {
 }
 
 func rebuilt(t *testing.T, src source.Source, replica string, r reducer.Reducer) string {
-	result, err := rebuild.Replica(Must(timeline.Open(t.Context(), src, "r")), rebuild.Query{Replica: replica, Replayer: replay.New(r)})
+	result, err := rebuild.Replica(t.Context(), src, rebuild.Query{Room: "r", Replica: replica, Replayer: replay.New(r)})
 	if err != nil {
 		return err.Error()
 	}
@@ -157,4 +178,67 @@ func TestAWholeStateIsComparedAndRebuilt(t *testing.T) {
 	Equal(t, "the first difference", compareAll(t, roomOf(damaged), appender{})[0].First.String(), "a:3")
 	Equal(t, "the state", rebuilt(t, roomOf(damaged), "b", appender{}), `{"restore":{"cut":{"a":4},"whole":{"hash":"pqrs","state":"pqrs"}}}`)
 	Equal(t, "one with no snapshot", strings.HasPrefix(rebuilt(t, roomOf(noSnapshot), "a", appender{}), rebuild.ErrUnknown.Error()), true)
+}
+
+func TestAWholeStateIsRebuiltFromWhatItWasAtTheStart(t *testing.T) {
+	line := func(replica string, pos int, rest string) string {
+		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":%d,%s}`+"\n", replica, pos, rest)
+	}
+	event := func(replica string, pos, seq int, before, letter, snapshot string) string {
+		return line(replica, pos, fmt.Sprintf(`"id":"u:%d","payload":%q,"whole":{"before":%q,"after":%q%s}`, seq, letter, before, before+letter, snapshot))
+	}
+	opening := func(replica, snapshot string) string {
+		return line(replica, 1, `"restore":{"cut":{},"whole":{"hash":"p"`+snapshot+`}}`)
+	}
+	drifted := event("b", 2, 1, "BAD", "q", `,"state":"BAD"`)
+	for name, c := range map[string]struct{ room, want string }{
+		"a drift before the first event":  {opening("b", `,"state":"p"`) + drifted, `"state":"pq"`},
+		"a start that only a peer gives":  {opening("a", "") + event("a", 2, 1, "p", "q", `,"state":"p"`) + opening("b", "") + drifted, `"state":"pq"`},
+		"a start that no snapshot gives":  {opening("b", "") + drifted, "no saved snapshot gives"},
+		"events before the next snapshot": {event("b", 1, 1, "", "p", "") + event("b", 2, 2, "p", "q", `,"state":"p"`), "give --since b:2 "},
+	} {
+		if got := rebuilt(t, roomOf(c.room), "b", appender{}); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+	aged := &memory.Source{Interval: 2}
+	for _, text := range []string{event("b", 1, 1, "", "p", `,"state":""`), event("b", 2, 2, "p", "q", ""), event("b", 3, 3, "pq", "r", ""), event("b", 4, 4, "pqr", "s", `,"state":"pqr"`)} {
+		Check(aged.Append("r", "b", Must(new(lines.Parser).Parse([]byte(text))).Record))
+	}
+	aged.Expire("r", "b", 2)
+	if got := rebuilt(t, aged, "b", appender{}); !strings.Contains(got, "give --since b:4 ") {
+		t.Errorf("after expiry: %s", got)
+	}
+	migrated := roomOf(event("a", 1, 1, "", "p", `,"state":""`) + line("b", 1, `"restore":{"cut":{"u":1},"whole":{"hash":"p2","state":"p2"},"from":{"replica":"a","pos":1}}`))
+	result := Must(rebuild.Replica(t.Context(), migrated, rebuild.Query{Room: "r", Replica: "b", Replayer: replay.New(appender{})}))
+	Equal(t, "the notes on a migration", result.Notes, []string{`changes that no event made are left out, the first to the state by position 1 of replica "b"`})
+}
+
+// fickle adds what kv does, or one more in every other call that it is told is a repeat.
+type fickle struct {
+	kv.Reducer
+	calls   *atomic.Int64
+	isLucky bool
+}
+
+func (f fickle) Apply(e reducer.Event, keys []history.Change) error {
+	if e.Repeated && f.calls.Add(1)%2 == 0 || !e.Repeated && !f.isLucky {
+		e.Payload = bytes.Replace(e.Payload, []byte(`"n":1`), []byte(`"n":2`), 1)
+	}
+	return f.Reducer.Apply(e, keys)
+}
+
+func TestNoReaderAnswersByLuck(t *testing.T) {
+	room := roomOf(likes(1, 3))
+	for _, isLucky := range []bool{false, true} {
+		found := compareAll(t, room, fickle{calls: new(atomic.Int64), isLucky: isLucky})[0]
+		Equal(t, fmt.Sprint("compare, lucky: ", isLucky), fmt.Sprint(found.Outcome, found.Nondeterministic), fmt.Sprint(compare.Differs, true))
+	}
+	unlucky := fickle{calls: new(atomic.Int64)}
+	if got := rebuilt(t, room, "a", unlucky); !strings.Contains(got, replay.ErrVaries.Error()) {
+		t.Errorf("rebuild: %s", got)
+	}
+	log := Must(timeline.Open(t.Context(), room, "r")).Logs[0]
+	err := inspect.Replay(log, 1, log.End, replay.New(unlucky), func(*timeline.Entry, history.StateHash) error { return nil })
+	Equal(t, "replay refuses", errors.Is(err, replay.ErrVaries), true)
 }

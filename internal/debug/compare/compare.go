@@ -18,6 +18,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/scope"
@@ -57,6 +58,8 @@ type Result struct {
 	Pos     history.Pos `json:"pos,omitempty"`
 	Build   string      `json:"build,omitempty"`
 	Keys    []string    `json:"keys,omitempty"` // the first few for which the reducer gives other values
+	// Nondeterministic says that the reducer gives that event several outcomes from one input.
+	Nondeterministic bool `json:"nondeterministic,omitempty"`
 	// Reason says why some of the range wasn't compared. Beside First, that part may hold an earlier difference.
 	Reason  source.Reason    `json:"reason,omitempty"`
 	Missing []report.Missing `json:"missing,omitempty"`
@@ -108,7 +111,7 @@ func Rooms(ctx context.Context, src source.Source, q Query, yield func(Result) e
 	for range atOnce {
 		working.Go(func() {
 			for i := taken.Add(1) - 1; i < int64(len(names)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
-				if result, err := r.compare(ctx, names[i]); err != nil {
+				if result, err := r.compare(ctx, names[i], shareOfSample(int(i), len(names))); err != nil {
 					stop(fmt.Errorf("room %q: %w", names[i], err))
 				} else {
 					results[i] <- result
@@ -139,7 +142,7 @@ func roomsUnder(ctx context.Context, src source.Source, prefix string) (names []
 }
 
 // compare returns an error only if the other rooms aren't worth comparing either.
-func (r *run) compare(ctx context.Context, name string) (Result, error) {
+func (r *run) compare(ctx context.Context, name string, share int) (Result, error) {
 	var x *examination
 	var steps atomic.Int64 // that this room has taken, in all its tries
 	advance := func(by int64) {
@@ -151,8 +154,8 @@ func (r *run) compare(ctx context.Context, name string) (Result, error) {
 	defer func() { advance(roomSteps - steps.Load()) }()
 	result := Result{Room: name, Outcome: Reproduced}
 	err := scope.Read(ctx, r.src, scope.Request{Room: name, MayBeUnheard: scope.UnknownReplica}, func(v *scope.View) error {
-		x = newExamination(r, advance)
-		return x.examine(ctx, v, name)
+		x = &examination{run: r, replayer: replay.New(r.Reducer), advance: advance}
+		return x.examine(ctx, v, name, share)
 	})
 	if x != nil {
 		r.records.Add(x.records.Load())

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
@@ -45,12 +48,34 @@ type examination struct {
 	deciding sync.Mutex // or the replicas of a whole state would each replay it
 }
 
-func newExamination(r *run, advance func(steps int64)) *examination {
-	return &examination{run: r, replayer: replay.New(r.Reducer), advance: advance}
+// FindDifference returns a record of some ranges that a replayer shows to be wrong, or the zero place. Those that it can't judge don't count.
+func FindDifference(forest *lineage.Forest, replayer *replay.Replayer, ranges []source.Range) (none history.Place, _ error) {
+	x := &examination{run: &run{readers: semaphore.NewWeighted(math.MaxInt64)}, replayer: replayer, advance: func(int64) {}}
+	x.forest = func() (*lineage.Forest, error) { return forest, nil }
+	var skimmed []timeline.Skimmed
+	for _, r := range ranges {
+		log, err := forest.Log(r.Replica)
+		if err != nil {
+			return none, err
+		}
+		skimmed = append(skimmed, x.skimming(log, r))
+	}
+	if len(skimmed) == 0 {
+		return none, nil
+	}
+	ctx, _ := forest.Room.Source()
+	if err := x.screen(ctx, forest.Room, skimmed); err != nil {
+		return none, err
+	}
+	first, err := x.found.earliest(forest.Room)
+	if first == nil {
+		return none, err
+	}
+	return first.at, err
 }
 
 // examine fails with a refusal if some of the range can't be compared. What it has found stands all the same.
-func (x *examination) examine(ctx context.Context, v *scope.View, name string) error {
+func (x *examination) examine(ctx context.Context, v *scope.View, name string, share int) error {
 	defer x.replayer.Close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop() // ends the reading ahead
@@ -80,7 +105,12 @@ func (x *examination) examine(ctx context.Context, v *scope.View, name string) e
 		return lineage.Trace(room) // a room of many gaps is measured without one
 	})
 	unread := x.screen(ctx, room, ranges)
-	x.first, err = x.found.earliest(room)
+	if unread == nil && !x.found.any.Load() {
+		unread = x.sample(slices.MaxFunc(ranges, func(x, y timeline.Skimmed) int { return cmp.Compare(x.To-x.From, y.To-y.From) }), share)
+	}
+	if x.first, err = x.found.earliest(room); x.first != nil && err == nil {
+		err = x.repeatFirst(room)
+	}
 	if err = cmp.Or(unread, err, lacking); err != nil {
 		return err
 	}
@@ -235,5 +265,6 @@ func (x *examination) judgeIgnored(e *timeline.Entry, before *history.Progress) 
 func (x *examination) describeFirst(r *Result) {
 	if d := x.first; d != nil {
 		r.Outcome, r.First, r.Replica, r.Pos, r.Build, r.Keys = Differs, &d.id, d.at.Replica, d.at.Pos, d.build, d.keys
+		r.Nondeterministic = d.varies
 	}
 }

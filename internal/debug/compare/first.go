@@ -22,6 +22,8 @@ type difference struct {
 	at    history.Place
 	build string
 	keys  []string
+	// varies says that the reducer gives its event several outcomes from one input.
+	varies bool
 }
 
 // differences has each origin's first event that differs. The later ones descend from that, so none can be the

@@ -60,11 +60,16 @@ type screen struct {
 	seats      [replay.Seats]timeline.Entry
 }
 
+// counts reports whether a record is one of those that the query compares.
+func (q *Query) counts(r *history.Record) bool {
+	return r.Kind == history.Event && (q.Build == "" || r.Build() == q.Build)
+}
+
 func (s *screen) Add(records []*history.Record) {
 	s.unreplayed = s.unreplayed[:0]
 	counted := 0
 	for _, r := range records {
-		if r.Kind != history.Event || s.Build != "" && r.Build() != s.Build {
+		if !s.counts(r) {
 			continue
 		}
 		switch counted++; {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -99,6 +100,7 @@ type run struct {
 	values   map[string]*replay.Value // copies, so that they hold on to no page of the log
 	complete bool                     // a key that is not in values is absent
 	whole    bool                     // the last event's reducer can't be split by key
+	departed bool                     // some event has come out otherwise than recorded
 	before   []replay.Value
 }
 
@@ -136,10 +138,14 @@ func (p *run) apply(e *timeline.Entry) error {
 		}
 		p.before = append(p.before, value)
 	}
-	after, err := p.Apply(e, p.before)
+	result, err := p.Run(e, p.before)
+	if err == nil && !p.departed && result.Status == replay.Sure && len(result.Departures()) > 0 {
+		p.departed, err = true, p.RequireOneOutcome(result, time.Time{})
+	}
 	if err != nil {
 		return err
 	}
+	after := result.After
 	for i, c := range e.Changes {
 		switch after[i].Status {
 		case replay.Rejected:

@@ -28,13 +28,48 @@ type keyed struct {
 func startKeyed(p *path, r *replay.Replayer) (*keyed, error) {
 	k := &keyed{replayer: r, values: replay.Known{}, foreseen: map[*timeline.Entry]replay.Result{}}
 	held, err := inspect.StateAt(p.forest, p.start, r)
-	if inspect.IsRefusal(err) {
+	unknown := err
+	if inspect.IsRefusal(unknown) {
 		held, err = k.inferStart(p, held)
 	}
 	for _, v := range held {
 		k.set(v.Key, v.Value)
 	}
+	if err != nil || unknown == nil {
+		return k, err
+	}
+	addsUp, err := k.addsUp(p)
+	if err == nil && !addsUp {
+		err = fmt.Errorf("%w: the values that later records find don't add up to the hash of the state after position %d of replica %q, so some may have changed outside the reducer; name another replica, or give a --since after a check that lists a sound state (%s)",
+			ErrUnknown, p.start.Pos, p.start.Replica, unknown.Error())
+	}
 	return k, err
+}
+
+// addsUp holds an inferred start against its hash, since a later record may give a key that had drifted by then.
+// A log that began in a running room has no hash of all its keys before its first check.
+func (k *keyed) addsUp(p *path) (bool, error) {
+	if !p.root.Attached {
+		stood, err := p.progressAt(p.start)
+		return err == nil && !stood.Blind && sumOf(k.hashes()) == stood.State, err
+	}
+	since := newDrifts(k.hashes(), false)
+	for e, err := range p.records() {
+		if err != nil {
+			return false, err
+		} else if drifted := since.take(e); e.Kind != history.Event {
+			return !drifted || e.Extra.Listed, nil
+		}
+	}
+	return true, nil
+}
+
+func (k *keyed) hashes() map[string]history.StateHash {
+	hashes := make(map[string]history.StateHash, len(k.values))
+	for key, value := range k.values {
+		hashes[key] = history.KeyHash(key, value)
+	}
+	return hashes
 }
 
 // inferStart adds to the keys that are known. Each other held what the first record to give it found, or else what it holds at the end.
@@ -105,20 +140,20 @@ func (k *keyed) foresee(events []*timeline.Entry) (failure error) {
 	return failure
 }
 
-func (k *keyed) apply(e *timeline.Entry) (asRecorded bool, err error) {
+func (k *keyed) apply(e *timeline.Entry) (result replay.Result, err error) {
 	if e.Whole() {
-		return false, fmt.Errorf("%w: the log goes from keys to a whole state", ErrUnknown)
+		return result, fmt.Errorf("%w: the log goes from keys to a whole state", ErrUnknown)
 	}
-	result, err := k.outcomeOf(e)
+	result, err = k.outcomeOf(e)
 	if err = cmp.Or(err, requireSure(result.Status)); err != nil {
-		return false, err
+		return result, err
 	}
 	for i, c := range result.Record.Changes {
 		if after := result.After[i].Seen; !bytes.Equal(k.values[c.Key], after) {
 			k.set(c.Key, after)
 		}
 	}
-	return result.Verdict() == replay.Right, nil
+	return result, nil
 }
 
 // outcomeOf replays an event with all the keys that it needs in this state.

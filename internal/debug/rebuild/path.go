@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -16,18 +17,47 @@ import (
 // path is the part of a lineage that is applied again: the records after start, through end. None of them is missing.
 type path struct {
 	forest     *lineage.Forest
+	rootOf     map[*lineage.Life]*lineage.Life
 	root       *lineage.Life
 	legs       []leg // from the root on
 	start, end history.Place
-	// startsAtExpiry says that nothing but the end of retention has chosen the start.
+	// isVouched says that the caller has given its word for the state at the start. Otherwise that is the root's.
+	isVouched bool
+	// startsAtExpiry says that it hasn't, and that the records which led there have expired.
 	startsAtExpiry bool
-	notes          []string
 }
 
-// leg is one life of a lineage, as far as the lineage goes in it.
+// leg is one life of a lineage, as far as the lineage goes in it. One with no source follows the place that stands in for that.
 type leg struct {
 	*lineage.Life
 	through history.Pos
+}
+
+// sourceOf returns the life that one's snapshot came from, or nil. It takes no guess at another replica that held another state:
+// which of the two has changed it is then unknown.
+func sourceOf(life *lineage.Life) *lineage.Life {
+	if life.Guessed {
+		return nil
+	}
+	return life.Source
+}
+
+// rootsOf returns each life's root, by sourceOf.
+func rootsOf(forest *lineage.Forest) map[*lineage.Life]*lineage.Life {
+	roots := make(map[*lineage.Life]*lineage.Life, len(forest.Lives))
+	var find func(*lineage.Life) *lineage.Life
+	find = func(life *lineage.Life) *lineage.Life {
+		if roots[life] == nil {
+			if roots[life] = life; sourceOf(life) != nil {
+				roots[life] = find(life.Source)
+			}
+		}
+		return roots[life]
+	}
+	for _, life := range forest.Lives {
+		find(life)
+	}
+	return roots
 }
 
 func findPath(room *timeline.Room, q Query) (*path, error) {
@@ -45,7 +75,8 @@ func findPath(room *timeline.Room, q Query) (*path, error) {
 	if p.forest, err = bounds.Lineages(); err != nil {
 		return nil, err
 	}
-	if err := p.trace(log); err != nil {
+	p.rootOf = rootsOf(p.forest)
+	if err := p.trace(log, bounds); err != nil {
 		return nil, err
 	}
 	if err := p.chooseStart(bounds); err != nil {
@@ -55,17 +86,24 @@ func findPath(room *timeline.Room, q Query) (*path, error) {
 }
 
 // trace finds the legs, and fails unless the cut at their end is known.
-func (p *path) trace(log *timeline.Log) error {
+func (p *path) trace(log *timeline.Log, bounds *scope.Range) error {
 	if lacking := log.Lacks(max(log.End, 1), log.End+1); len(lacking) > 0 {
 		return inspect.Lacking(lacking)
 	}
-	for life, through := p.forest.At(p.end), log.End; life != nil; life, through = life.Source, life.From.Pos {
-		p.legs = append(p.legs, leg{life, through})
-	}
-	slices.Reverse(p.legs)
-	p.root = p.legs[0].Life
-	if err := p.forest.ProbeStart(p.root); err != nil {
-		return err
+	for at := p.end; at.Replica != ""; {
+		var older []leg
+		for life, through := p.forest.At(at), at.Pos; life != nil; life, through = sourceOf(life), life.From.Pos {
+			older = append(older, leg{life, through})
+		}
+		slices.Reverse(older)
+		p.legs, p.root = append(older, p.legs...), older[0].Life
+		err := p.forest.ProbeStart(p.root)
+		if err == nil {
+			at, err = p.standInSource(bounds)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	last, err := p.progressAt(p.end)
 	if err != nil {
@@ -80,44 +118,48 @@ func (p *path) progressAt(at history.Place) (*history.Progress, error) {
 	return p.forest.At(at).Log.ProgressAt(at.Pos)
 }
 
-// chooseStart drops the legs that lie before the range.
+// chooseStart finds the lineage's last place before the range, and drops the legs before that.
 func (p *path) chooseStart(bounds *scope.Range) error {
-	p.start = p.root.Place(p.root.Base)
-	if bounds.Since.IsZero() {
-		p.startsAtExpiry = p.root.Start == timeline.AfterExpiry
-		if p.root.Blind() {
-			p.notes = append(p.notes, fmt.Sprintf("no saved record leads to the state at position %d of replica %q, so it is taken to be sound", p.start.Pos, p.start.Replica))
+	if p.start = p.root.Place(p.root.Base); bounds.Since.IsZero() {
+		return nil
+	}
+	for i, l := range p.legs {
+		first, err := bounds.FirstIn(l.Life)
+		switch {
+		case err != nil:
+			return err
+		case first > l.through:
+			continue
+		case first > l.Base:
+			p.start, p.legs, p.isVouched = l.Place(first-1), p.legs[i:], true
+		case i > 0: // its restore lies in the range, and may have spoilt what it loaded
+			p.start, p.legs, p.isVouched = p.legs[i-1].Place(p.legs[i-1].through), p.legs[i-1:], true
+		default: // so does the root's, which only a position can vouch for
+			p.isVouched = bounds.Since.Replica == l.Log.Replica && bounds.Since.Pos == l.Base
 		}
 		return nil
 	}
-	for ; len(p.legs) > 0; p.legs = p.legs[1:] {
-		l := p.legs[0]
-		if first, err := bounds.FirstIn(l.Life); err != nil || first <= l.through {
-			p.start = l.Place(max(first, l.Base+1) - 1)
-			return err
-		}
-	}
-	p.start = p.end
+	p.start, p.legs, p.isVouched = p.end, p.legs[len(p.legs)-1:], true
 	return nil
 }
 
 // requireWhole fails if the lineage may have gone through records that are missing, unless they precede the range.
 func (p *path) requireWhole(bounds *scope.Range) error {
 	var missing []source.Missing
-	if p.start == p.root.Place(p.root.Base) {
-		before, err := inspect.MissingBefore(p.forest, p.root)
+	for _, root := range p.roots() {
+		before, err := inspect.MissingBefore(p.forest, root)
 		if err != nil {
 			return err
 		}
 		for _, m := range before {
-			excused, err := p.excuses(bounds, m)
-			if err != nil {
+			if excused, err := p.excuses(bounds, root, m); err != nil {
 				return err
 			} else if !excused {
 				missing = append(missing, m)
 			}
 		}
 	}
+	p.startsAtExpiry = bounds.Since.IsZero() && p.followsExpiry()
 	for i, l := range p.legs {
 		from := l.Base
 		if i == 0 {
@@ -128,21 +170,62 @@ func (p *path) requireWhole(bounds *scope.Range) error {
 	return inspect.Lacking(scope.Sort(missing))
 }
 
-// excuses reports whether the caller has chosen to begin after some records that led to the root. With no bound, that is after those that have expired.
-func (p *path) excuses(bounds *scope.Range, m source.Missing) (bool, error) {
+// roots lists the lives with no source whose beginnings lie on the path.
+func (p *path) roots() (roots []*lineage.Life) {
+	for i, l := range p.legs {
+		if sourceOf(l.Life) == nil && (i > 0 || p.start.Pos == l.Base) {
+			roots = append(roots, l.Life)
+		}
+	}
+	return roots
+}
+
+// excuses reports whether the caller has chosen to begin after some records that led to a root. With no bound, that is after those that have expired.
+func (p *path) excuses(bounds *scope.Range, root *lineage.Life, m source.Missing) (bool, error) {
 	if bounds.Since.IsZero() {
 		return m.Reason == source.Expired, nil
-	} else if bounds.Since.Replica == p.root.Log.Replica && bounds.Since.Pos >= p.root.FirstRecord() {
+	} else if bounds.Since.Replica == root.Log.Replica && bounds.Since.Pos >= root.FirstRecord() {
 		return true, nil
 	}
 	log, err := p.forest.Log(m.Replica)
 	if err != nil {
 		return false, err
 	}
+	if since := bounds.Since.Time; m.Reason == source.Expired && !since.IsZero() {
+		if log.End == log.Expired { // the snapshot may be older than the bound, though its load isn't
+			return cmp.Or(log.Time, log.Room.Retained).Before(since), nil
+		}
+		first, err := bounds.First(log)
+		return first > log.Expired+1, err
+	}
 	return bounds.Follows(log, m, log.End)
 }
 
-func (p *path) records() iter.Seq2[*timeline.Entry, error] { return p.forest.Between(p.start, p.end) }
+// followsExpiry reports whether the root's state may come of records that were captured, and have expired.
+func (p *path) followsExpiry() bool {
+	if !p.root.Restored() {
+		return p.root.Start == timeline.AfterExpiry
+	}
+	source := cmp.Or(p.root.From, p.root.Awaits)
+	hasExpired := func(l *timeline.Log) bool { return l.Expired > 0 }
+	return p.forest.HasExpired(source) || source.Replica == "" && slices.ContainsFunc(p.forest.Room.Logs, hasExpired)
+}
+
+func (p *path) records() iter.Seq2[*timeline.Entry, error] {
+	return func(yield func(*timeline.Entry, error) bool) {
+		for i, l := range p.legs {
+			from := l.FirstRecord()
+			if i == 0 {
+				from = p.start.Pos + 1
+			}
+			for e, err := range l.Log.Scan(from, l.through) {
+				if !yield(e, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
 
 // length is about how many records the path has.
 func (p *path) length() (records int64) {

@@ -5,14 +5,17 @@
 package rebuild
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/inspect"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -21,7 +24,7 @@ var ErrUnknown = errors.New("the state is unknown")
 
 // Query names the state.
 type Query struct {
-	Replica string
+	Room, Replica string
 	// Since, unless it is zero, is the caller's word that the lineage was sound up to there.
 	Since    source.Bound
 	Replayer *replay.Replayer
@@ -43,8 +46,10 @@ type Result struct {
 type state interface {
 	// foresee is told of the events that apply will get next.
 	foresee(events []*timeline.Entry) error
-	// apply reports whether the event left what its record says.
-	apply(e *timeline.Entry) (asRecorded bool, _ error)
+	// apply fails unless the replay's outcome is sure.
+	apply(e *timeline.Entry) (replay.Result, error)
+	// hashes returns those of its keys, in a map that is the caller's.
+	hashes() map[string]history.StateHash
 	// fill gives a restore the state.
 	fill(restore *history.Record) error
 }
@@ -52,6 +57,8 @@ type state interface {
 const (
 	// A batch of records is foreseen together. These bound it.
 	batchRecords, batchBytes = 4 * replay.Seats, 16 << 20
+	// mostRepeated bounds the events that come out otherwise than recorded, and are repeated to see whether that is luck.
+	mostRepeated = 16
 )
 
 // rebuilder goes along a path.
@@ -62,17 +69,55 @@ type rebuilder struct {
 	state      state
 	applied    *history.Cut // the events that the state holds. A snapshot's cut may claim one that was skipped.
 	firstBuild string
-	recorded   *lineage.State // what the records leave, which shows a change that no event made
-	drifted    bool
+	drifts     *drifts
+	departures int
 }
 
-// Replica rebuilds the state at the end of a replica's saved log.
-func Replica(room *timeline.Room, q Query) (*Result, error) {
-	p, err := findPath(room, q)
-	if err != nil {
-		return nil, err
+// Replica rebuilds the state that a replica has now, or had at its close.
+func Replica(ctx context.Context, src source.Source, q Query) (rebuilt *Result, err error) {
+	span := verdict.Span{Room: q.Room, Replicas: []string{q.Replica}, AtItsEnd: true}
+	err = inspect.ReadCovered(source.InBulk(source.ForQuestion(ctx, nil)), src, span, func(room *timeline.Room, covered *verdict.Coverage) error {
+		if _, err := ask.FindLogs(room, q.Replica); err != nil {
+			return err
+		} else if err := covered.Require(); err != nil {
+			return err
+		}
+		p, err := findPath(room, q)
+		if err != nil {
+			return err
+		}
+		r := &rebuilder{path: p, Query: q, Result: Result{Through: p.end}}
+		if err := r.requireSoundStart(covered); err != nil {
+			return err
+		}
+		rebuilt, err = r.rebuild()
+		return err
+	})
+	return rebuilt, err
+}
+
+// requireSoundStart fails if the path begins with a state that nobody vouches for, and that may not be what the events made.
+func (r *rebuilder) requireSoundStart(covered *verdict.Coverage) error {
+	for _, root := range r.roots() {
+		if root.Start == timeline.Restored && (root != r.root || !r.isVouched) {
+			if err := covered.RequireLoad(root.Begins); err != nil {
+				return err
+			}
+		}
 	}
-	r := &rebuilder{path: p, Query: q, Result: Result{Through: p.end, Notes: p.notes}}
+	if r.isVouched || r.root.Start == timeline.Born && !r.root.Attached {
+		return nil
+	}
+	if first, err := r.root.First(); err != nil {
+		return err
+	} else if r.root.Blind() || first.State != (history.StateHash{}) {
+		r.Notes = append(r.Notes, fmt.Sprintf("no saved record leads to the state at position %d of replica %q, so it is taken to be sound", r.start.Pos, r.start.Replica))
+	}
+	return r.requireUnrefuted(r.Replayer)
+}
+
+func (r *rebuilder) rebuild() (*Result, error) {
+	p, q := r.path, r.Query
 	if err := r.begin(); err != nil {
 		return nil, err
 	}
@@ -83,7 +128,7 @@ func Replica(room *timeline.Room, q Query) (*Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		if batch, weight = append(batch, e), weight+int(e.Weight); len(batch) < batchRecords && weight < batchBytes {
+		if batch, weight = append(batch, e), weight+int(e.Weight); len(batch) < batchRecords && weight < batchBytes && e.Kind != history.Restore {
 			continue
 		}
 		if err := r.take(batch); err != nil {
@@ -99,6 +144,7 @@ func Replica(room *timeline.Room, q Query) (*Result, error) {
 	if p.root.Attached && r.applied.HasHoles() {
 		return nil, fmt.Errorf("%w, and no restore or check with a cut says which events the replica had then", inspect.ErrLateStart)
 	}
+	r.Notes = append(r.Notes, r.drifts.notes()...)
 	r.Restore = &history.Record{Kind: history.Restore, Extra: &history.Extra{Cut: r.applied.Bytes()}}
 	return &r.Result, r.state.fill(r.Restore)
 }
@@ -120,15 +166,18 @@ func (r *rebuilder) begin() error {
 	if err != nil {
 		return err
 	}
-	r.From, r.applied, r.recorded = r.start, stood.Cut.Clone(), &lineage.State{Values: map[string]uint64{}}
+	r.From, r.applied, r.drifts = r.start, stood.Cut.Clone(), newDrifts(r.state.hashes(), whole)
 	return nil
 }
 
-// take applies those of some records that are new events.
+// take applies those of some records that are new events. Only the last may be a restore.
 func (r *rebuilder) take(records []*timeline.Entry) error {
 	var events []*timeline.Entry
+	var changedLoad *timeline.Entry
 	for _, e := range records {
-		r.noteDrift(e)
+		if r.drifts.take(e) && e.Kind == history.Restore {
+			changedLoad = e
+		}
 		if e.Kind != history.Event {
 			if err := r.passState(e); err != nil {
 				return err
@@ -145,15 +194,29 @@ func (r *rebuilder) take(records []*timeline.Entry) error {
 			return fmt.Errorf("event %q, at position %d of replica %q: %w", e.ID, e.Pos, e.Log.Replica, err)
 		}
 	}
+	if changedLoad != nil && r.startsAtExpiry && sumOf(r.state.hashes()) != r.drifts.sum {
+		return fmt.Errorf("%w: the load at position %d of replica %q changes the state, and may mend what went wrong before retention begins; give --since to say which state was sound",
+			ErrUnknown, changedLoad.Pos, changedLoad.Log.Replica)
+	}
 	return nil
 }
 
 func (r *rebuilder) apply(e *timeline.Entry) error {
-	asRecorded, err := r.state.apply(e)
+	result, err := r.state.apply(e)
 	if r.Events++; r.Events == 1 {
 		r.firstBuild = e.Build()
 	}
-	if err != nil || asRecorded || r.Departs != nil {
+	if err != nil || result.Verdict() == replay.Right {
+		return err
+	}
+	var deadline time.Time // the first gets all its repeats, and the next a round each
+	if r.departures++; r.departures > 1 {
+		deadline = time.Now()
+	}
+	if r.departures <= mostRepeated {
+		err = r.Replayer.RequireOneOutcome(result, deadline)
+	}
+	if err != nil || r.Departs != nil {
 		return err
 	}
 	if r.Departs = new(e.ID); r.startsAtExpiry && e.Build() == r.firstBuild {
@@ -197,17 +260,4 @@ func beforeFirsts(cut, other *history.Cut) *history.Cut {
 		}
 	}
 	return earlier.Intersect(cut)
-}
-
-// noteDrift says once that a change is lost which no event made, since it may have been meant, as in a migration.
-func (r *rebuilder) noteDrift(e *timeline.Entry) {
-	if r.drifted {
-		return
-	}
-	r.recorded.Take(e, func(key string, _, _ uint64) {
-		if !r.drifted {
-			r.Notes = append(r.Notes, fmt.Sprintf("changes that no event made are left out, the first to key %q by position %d of replica %q", key, e.Pos, e.Log.Replica))
-		}
-		r.drifted = true
-	})
 }

@@ -3,6 +3,8 @@ package replay
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"time"
 
 	"example.com/splitpoint/internal/debug/timeline"
 )
@@ -62,6 +64,18 @@ func (x Result) onItsKeys() Verdict {
 		}
 	}
 	return Right
+}
+
+// ErrVaries is the refusal for what rests on an event that has several outcomes.
+var ErrVaries = errors.New("the reducer isn't deterministic: it gives that event two outcomes from one input")
+
+// RequireOneOutcome repeats a replay as Repeat does, and fails with ErrVaries if it has two.
+func (r *Replayer) RequireOneOutcome(x Result, deadline time.Time) error {
+	done, err := r.Repeat(x.Record, x.Before, deadline)
+	if done.Varied {
+		return ErrVaries
+	}
+	return err
 }
 
 // Departures returns the keys that aren't left as the record has them. One that it doesn't list must be as it was.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/ruling"
@@ -80,6 +81,11 @@ func (c *Coverage) Doubt() (*ruling.Doubt, error) {
 	if c.atItsEnd {
 		missing = slices.DeleteFunc(missing, func(m source.Missing) bool { return m.To != 0 || m.Replica != c.Replicas[0] })
 	}
+	for _, l := range c.Logs { // with no date, a seal may follow any time
+		if l.Sealed() && l.Left.IsZero() && !c.in.Since.Time.IsZero() {
+			missing = scope.Sort(append(missing, scope.Tail(l.Log, 0)))
+		}
+	}
 	if len(missing) > 0 {
 		return c.in.excuseYoungGaps(ruling.ForMissing(missing)), nil
 	}
@@ -100,6 +106,17 @@ func (c *Coverage) Require() error {
 		return doubt
 	}
 	return err
+}
+
+// RequireLoad is Require for a restore with which the reader's lineage begins. A run that no node knows may have made its snapshot.
+func (c *Coverage) RequireLoad(at history.Place) error {
+	only := Bound{Replica: at.Replica, Pos: at.Pos}
+	in := newInquiry(c.in.ctx, c.in.src, Query{Room: c.in.Room, Replicas: []string{at.Replica}, Since: only, Until: only})
+	in.view, in.cacheBytes = c.in.view, c.in.cacheBytes
+	if err := in.measure(c.Room.Head()); err != nil {
+		return err
+	}
+	return in.ruleOutUnheard(ruling.Claim{Agrees: true})
 }
 
 // behind lists the replicas in use that lack events, which hints that they have gone on elsewhere.

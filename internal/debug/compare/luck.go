@@ -1,0 +1,69 @@
+package compare
+
+import (
+	"errors"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// A reducer may give two outcomes from one input, and so differ or pass by luck. To repeat every replay would
+// cost many times the comparison. So each room's first difference is repeated, and a sample of the events that pass.
+
+// sampleSize is how many events of a query that is.
+const sampleSize = 32
+
+// shareOfSample returns how many of them come from the nth of some rooms.
+func shareOfSample(nth, rooms int) int { return (nth+1)*sampleSize/rooms - nth*sampleSize/rooms }
+
+// sample repeats some events, evenly spread over a range. One that varies is a difference.
+func (x *examination) sample(r timeline.Skimmed, share int) error {
+	held, length := recordedState{examination: x}, r.To+1-r.From
+	picks := min(history.Pos(share), length)
+	for i := range picks {
+		pos := r.From + (2*i+1)*length/(2*picks)
+		if len(r.Log.Lacks(pos, pos)) > 0 {
+			continue
+		}
+		e, err := r.Log.At(pos)
+		if err != nil {
+			return err
+		} else if !x.counts(e.Record) || !e.Changed() {
+			continue
+		}
+		if varies, err := x.varies(e, &held, time.Now()); err != nil {
+			return err
+		} else if varies {
+			x.found.add(e, nil)
+			x.replayer.TakeAsVarying(e.ID)
+			return nil
+		}
+	}
+	return nil
+}
+
+// repeatFirst notes whether the first difference has several outcomes.
+func (x *examination) repeatFirst(room *timeline.Room) error {
+	log, err := room.Log(x.first.at.Replica)
+	if err != nil {
+		return err
+	}
+	e, err := log.At(x.first.at.Pos)
+	if err == nil {
+		x.first.varies, err = x.varies(e, &recordedState{examination: x}, time.Now().Add(replay.RepeatFor))
+	}
+	return err
+}
+
+func (x *examination) varies(e *timeline.Entry, held *recordedState, deadline time.Time) (bool, error) {
+	result, err := x.replayer.RunWith(e, replay.Before(e), replay.Wants{}, held.before(e))
+	if errors.Is(err, replay.ErrLacksKey) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	done, err := x.replayer.Repeat(result.Record, result.Before, deadline)
+	return done.Varied, err
+}

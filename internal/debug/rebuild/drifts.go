@@ -1,0 +1,98 @@
+package rebuild
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// mostDrifts bounds those that the note names.
+const mostDrifts = 8
+
+// drifts follows what a path's records leave, to find the changes that no event made. A rebuilt state lacks them, though one may be a migration.
+type drifts struct {
+	left    map[string]history.StateHash // by key; a whole state is one, whose value is the product's hash
+	sum     history.StateHash            // of those, and of what hashes have shown beyond them
+	isWhole bool
+	named   []string
+	count   int
+}
+
+func newDrifts(start map[string]history.StateHash, isWhole bool) *drifts {
+	return &drifts{left: start, sum: sumOf(start), isWhole: isWhole}
+}
+
+func sumOf(hashes map[string]history.StateHash) (sum history.StateHash) {
+	for _, hash := range hashes {
+		sum = sum.Add(hash)
+	}
+	return sum
+}
+
+// take follows a record, and reports whether it shows one.
+func (d *drifts) take(e *timeline.Entry) bool {
+	count := d.count
+	for _, c := range e.Changes {
+		found := c.After
+		if e.Kind == history.Event {
+			found = c.Before
+		}
+		if left, isKnown := d.left[c.Key]; left != history.KeyHash(c.Key, found) && (isKnown || !d.isWhole) {
+			d.note(e, c.Key)
+		}
+		d.set(c.Key, history.KeyHash(c.Key, c.After))
+	}
+	switch {
+	case e.Kind == history.Event || d.isWhole:
+	case e.Extra.Listed:
+		for _, key := range slices.Sorted(maps.Keys(d.left)) {
+			if e.Change(key) == nil {
+				d.note(e, key)
+				d.set(key, history.StateHash{})
+			}
+		}
+		d.sum = e.Extra.State
+	case e.Extra.State != d.sum:
+		d.note(e, "")
+		d.sum = e.Extra.State
+	}
+	return d.count > count
+}
+
+func (d *drifts) set(key string, hash history.StateHash) {
+	old, had := d.left[key]
+	switch d.sum = d.sum.Sub(old).Add(hash); {
+	case hash == history.StateHash{}:
+		delete(d.left, key)
+	case hash != old || !had:
+		d.left[strings.Clone(key)] = hash
+	}
+}
+
+// note takes no key for a hash that doesn't say which has changed.
+func (d *drifts) note(e *timeline.Entry, key string) {
+	if d.count++; d.count > mostDrifts {
+		return
+	}
+	what := fmt.Sprintf("key %q", key)
+	if d.isWhole || key == "" {
+		what = "the state"
+	}
+	d.named = append(d.named, fmt.Sprintf("to %s by position %d of replica %q", what, e.Pos, e.Log.Replica))
+}
+
+// notes says what is left out, if anything is.
+func (d *drifts) notes() []string {
+	if d.count == 0 {
+		return nil
+	}
+	note := "changes that no event made are left out, the first " + strings.Join(d.named, ", then ")
+	if d.count > mostDrifts {
+		note += fmt.Sprintf(", and %d more", d.count-mostDrifts)
+	}
+	return []string{note}
+}
