@@ -16,6 +16,7 @@ const (
 	Glance               // the heads and short reads of someone's question, which are all that most need. In Page's line they would wait for a busy room's
 	Page                 // the rest of it
 	Stream               // new blocks for a sweeper. Behind its visits' reads they would be late, and each late one causes a visit
+	Overdue              // expiry that is behind its deadline, or that a full disk waits for
 	CatchUp              // repair that is protocol.Needed
 	Mend                 // repair that is wanted protocol.Soon, such as that of a node which has returned to a sound cluster
 	Poll                 // a sweeper's heads. Behind its reads they would time out, and the node would seem to be down
@@ -23,6 +24,7 @@ const (
 	Scan   // the rest of a question that has read much. A page in a busy room does, if its marks are late
 	Bulk   // exports
 	Repair // third copies, and passes over the node's own rooms
+	Expiry // that keeps its pace
 	Merge
 	classes
 )
@@ -62,11 +64,13 @@ type rule struct {
 	floor float64
 	// isAwaited says that a host or a person waits for it, so that it has places of its own.
 	isAwaited bool
+	// isOwed says that it is part of what capture costs, so that it tolerates any load.
+	isOwed bool
 }
 
 func (r *rule) tolerates(l Load) bool {
 	isBehind := l.IsPressed || l.IsShedding
-	return l.Queue <= r.queue && l.PackTime <= r.packTime && (r.isAwaited || !isBehind)
+	return r.isOwed || l.Queue <= r.queue && l.PackTime <= r.packTime && (r.isAwaited || !isBehind)
 }
 
 const (
@@ -80,6 +84,7 @@ var rules = [classes]rule{
 	Glance:  {name: "glance", queue: 500 * ms, packTime: never, floor: 0.15, isAwaited: true},
 	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.10, isAwaited: true},
 	Stream:  {name: "stream", queue: 200 * ms, packTime: 2000 * ms, floor: 0.10},
+	Overdue: {name: "overdue", floor: 0.02, isOwed: true},
 	CatchUp: {name: "catch_up", queue: 100 * ms, packTime: 500 * ms, floor: 0.18},
 	Mend:    {name: "mend", queue: 80 * ms, packTime: 500 * ms, floor: 0.04},
 	Poll:    {name: "poll", queue: 80 * ms, packTime: 2000 * ms, floor: 0.02},
@@ -87,5 +92,6 @@ var rules = [classes]rule{
 	Scan:    {name: "scan", queue: 60 * ms, packTime: 250 * ms, floor: 0.10},
 	Bulk:    {name: "bulk", queue: 60 * ms, packTime: 250 * ms, floor: 0.02},
 	Repair:  {name: "repair", queue: 50 * ms, packTime: 250 * ms, floor: 0.02},
+	Expiry:  {name: "expiry", queue: 40 * ms, packTime: 100 * ms, floor: 0.02},
 	Merge:   {name: "merge", queue: 40 * ms, packTime: 100 * ms, floor: 0.01},
 }
