@@ -34,7 +34,8 @@ func TestAnOlderIndexHasThisVersionBeforeTheFirstCommit(t *testing.T) {
 		Check(errors.Join(s.index.Set([]byte(index.VersionKey), []byte{2}), s.Close()))
 		wantWhole(t, openOn(t, fs), l, 1)
 		cut, logger := fs.CrashClone(vfs.CrashCloneCfg{}), s.options.Logger
-		x := Must(index.Open(index.Options{Dir: "data", FS: cut, PatientFS: cut, Memory: 1 << 20, Logger: logger}, health.NewLatch(logger)))
+		space := health.NewSpace(health.SpaceOptions{FS: cut, Dir: "data", Owed: func() int64 { return 0 }, Logger: logger})
+		x := Must(index.Open(index.Options{Dir: "data", FS: cut, PatientFS: cut, Memory: 1 << 20, Space: space, Logger: logger}, health.NewLatch(logger)))
 		defer x.Close()
 		Equal(t, "version after a power cut", Must(x.Get([]byte(index.VersionKey))), []byte{3})
 	})

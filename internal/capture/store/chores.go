@@ -7,10 +7,10 @@ import (
 
 // startChores begins all the periodic work of an open store.
 func (s *Store) startChores() {
-	s.space.Measure()
+	s.measureSpace()
 	s.every(regroupEvery, s.log.trimIfDue)
 	s.every(regroupEvery, s.journal.saveRoomsIfDue)
-	s.every(time.Second, s.space.Measure)
+	s.every(time.Second, s.measureSpace)
 	s.every(regroupEvery, s.payIfPinched)
 	s.every(loadInterval, s.ingest.measureLoad)
 	s.every(time.Second, func() { s.ingest.holes.check(s.rooms) })
@@ -33,6 +33,13 @@ func (s *Store) startChores() {
 			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)
 		}
 	})
+}
+
+func (s *Store) measureSpace() {
+	s.space.Measure()
+	if reserve := s.space.Reserve(); reserve > 0 {
+		s.shelf.fitFilesTo(reserve)
+	}
 }
 
 // freeSpace goes on expiring after a full disk has failed the store.

@@ -64,6 +64,17 @@ func (s *Store) PutMarks(room string, marks []source.Mark) error {
 		return err
 	}
 	defer s.calls.leave()
+	book, size := s.space.BookToFree, 0
+	for _, mark := range marks {
+		if size += len(room) + len(mark.Key) + len(mark.Value); len(mark.Value) > 0 {
+			book = s.space.Book
+		}
+	}
+	done, err := book(int64(size))
+	if err != nil {
+		return err
+	}
+	defer done()
 	return s.marks.put(room, marks)
 }
 

@@ -108,8 +108,11 @@ func (l *lister) copyPart() error {
 	return l.inTurn(func() error {
 		slices.SortStableFunc(l.unsorted, func(a, b unsortedBlock) int { return strings.Compare(a.room, b.room) })
 		sorted, part := &l.store.merger.sorted, &l.parts[len(l.parts)-1]
-		if l.store.hasRoomToMerge(l.unread) {
-			part.next, part.isCopied = sorted.append(l.unsorted, l.memory)
+		if done, err := l.store.space.BookToFree(int64(len(l.memory))); err == nil {
+			if l.store.hasRoomToMerge(l.unread) {
+				part.next, part.isCopied = sorted.append(l.unsorted, l.memory)
+			}
+			done()
 		}
 		if l.unsorted, l.memory, l.sorts = l.unsorted[:0], l.memory[:0], part.isCopied; !l.sorts {
 			sorted.discard()

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,8 +32,9 @@ func TestOnlyAWriteThatFreesSpaceMayUseTheReserve(t *testing.T) {
 	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 10 * reserve})
 	s := NewSpace(SpaceOptions{
 		FS: fs, MaxReserve: 1 << 30, Logger: slog.New(slog.DiscardHandler),
-		Owed: func() int64 { return owed }, SetReserve: func(bytes int64) { Equal(t, "the reserve", bytes, int64(reserve)) },
+		Owed: func() int64 { return owed },
 	})
+	Equal(t, "the reserve", s.Reserve(), int64(reserve))
 	refused := func(_ func(), err error) bool { return errors.Is(err, ErrFull) }
 	done := Must(s.Book(free - reserve - owed))
 	Equal(t, "full before a refusal", s.Full(), false)
@@ -41,4 +44,32 @@ func TestOnlyAWriteThatFreesSpaceMayUseTheReserve(t *testing.T) {
 	Must(s.BookToFree(reserve / 2))()
 	done()
 	Equal(t, "what was booked but never written is refused", refused(s.Book(free-reserve-owed)), false)
+}
+
+func TestTheIndexOwesWhatItBuffersAndWritesWaitForItsCompactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const free, reserve = 1000, 800
+		fs := vfs.NewMem()
+		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 10 * reserve})
+		s := NewSpace(SpaceOptions{FS: fs, MaxReserve: 1 << 30, Logger: slog.New(slog.DiscardHandler), Owed: func() int64 { return 0 }})
+		takes := func(bytes int64) bool {
+			done, err := s.Book(bytes)
+			if err == nil {
+				done()
+			}
+			return err == nil
+		}
+		s.Buffer(free - reserve)
+		Equal(t, "it takes a write before the flush", takes(1), false)
+		s.BeginFlush()()
+		Equal(t, "and after it", takes(1), true)
+
+		Must(s.AwaitRoom(t.Context(), free-reserve/8))()
+		go func() { Must(s.AwaitRoom(t.Context(), free))() }()
+		time.Sleep(time.Minute)
+		Equal(t, "it takes a write while a compaction waits", takes(1), false)
+		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 * free, TotalBytes: 10 * reserve})
+		time.Sleep(time.Second)
+		Equal(t, "and once that had room", takes(1), true)
+	})
 }

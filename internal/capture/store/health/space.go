@@ -1,6 +1,7 @@
 package health
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,7 +12,11 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/base/wait"
 )
+
+// ReserveShare is the part of a small disk that is kept free.
+const ReserveShare = 10
 
 // SpaceOptions configure a Space. All are required.
 type SpaceOptions struct {
@@ -20,53 +25,104 @@ type SpaceOptions struct {
 	// MaxReserve bounds the bytes that are kept free, which are otherwise a tenth of the disk.
 	MaxReserve int64
 	// Owed returns the bytes that are in memory, and have yet to be written as blocks.
-	Owed func() int64
-	// SetReserve is told the size of the reserve at each measurement.
-	SetReserve func(bytes int64)
-	Logger     *slog.Logger
+	Owed   func() int64
+	Logger *slog.Logger
 }
 
 // Space keeps the store's own writes from filling the disk, since expiry has to write before it frees anything.
 // A write books all that it may come to, and what is only in the log and in memory is still owed.
+// The reserve is for the work that frees space: copies of blocks may use half, and the index's compactions all but an eighth.
 type Space struct {
 	options   SpaceOptions
 	inReserve atomic.Bool
 	crowded   atomic.Bool
 
+	buffered, flushed atomic.Int64 // bytes that the index has been given so far, and those of them that it has written
+
 	mu        sync.Mutex
 	left      int64 // beyond the reserve and all that is owed
 	reserve   int64
 	booked    int64     // by calls in progress
+	counted   int64     // how much of buffered left allows for
+	awaiting  int       // calls of AwaitRoom
 	lastShort time.Time // when a write was last refused
 }
 
-// NewSpace returns one that has yet to measure its disk.
-func NewSpace(options SpaceOptions) *Space { return &Space{options: options} }
+// NewSpace returns one that has measured its disk.
+func NewSpace(options SpaceOptions) *Space {
+	s := &Space{options: options}
+	s.Measure()
+	return s
+}
 
 // Book sets bytes aside until done is called, or fails with ErrFull.
-func (s *Space) Book(bytes int64) (done func(), err error) { return s.book(bytes, false) }
-
-// BookToFree is Book for a write that will free more than it takes. It may use half of the reserve.
-func (s *Space) BookToFree(bytes int64) (done func(), err error) { return s.book(bytes, true) }
-
-func (s *Space) book(bytes int64, frees bool) (done func(), err error) {
+func (s *Space) Book(bytes int64) (done func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.left < bytes {
-		s.measure()
-	}
-	if frees && s.left+s.reserve/2 < bytes {
-		return nil, ErrFull
-	} else if !frees && s.left < bytes {
+	if s.awaiting > 0 || !s.has(bytes) {
 		s.lastShort = time.Now()
 		return nil, ErrFull
 	}
+	return s.book(bytes), nil
+}
+
+// BookToFree is Book for a write that will free more than it takes.
+func (s *Space) BookToFree(bytes int64) (done func(), err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.has(bytes - s.reserve/2) {
+		return nil, ErrFull
+	}
+	return s.book(bytes), nil
+}
+
+// AwaitRoom is BookToFree for a compaction, which can't be put off for good. While it waits Book fails, so that expiry makes the room.
+func (s *Space) AwaitRoom(ctx context.Context, bytes int64) (done func(), err error) {
+	const lookEvery = 250 * time.Millisecond
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for !s.has(bytes + min(bytes, s.reserve/8) - s.reserve) {
+		s.awaiting++
+		s.mu.Unlock()
+		err := wait.For(ctx, lookEvery)
+		s.mu.Lock()
+		if s.awaiting--; err != nil {
+			return nil, err
+		}
+	}
+	return s.book(bytes), nil
+}
+
+// has reports whether so many bytes are left beyond the reserve. It needs mu.
+func (s *Space) has(bytes int64) bool {
+	if s.countBuffered(); s.left < bytes {
+		s.measure()
+	}
+	return s.left >= bytes
+}
+
+func (s *Space) countBuffered() {
+	buffered := s.buffered.Load()
+	s.left, s.counted = s.left-(buffered-s.counted), buffered
+}
+
+// book needs mu.
+func (s *Space) book(bytes int64) (done func()) {
 	s.left, s.booked = s.left-bytes, s.booked+bytes
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.booked -= bytes
-	}, nil
+	}
+}
+
+// Buffer notes bytes that the index has taken into memory. They are owed until the end of a flush that begins later.
+func (s *Space) Buffer(bytes int64) { s.buffered.Add(bytes) }
+
+// BeginFlush returns what to call once the flush has written them.
+func (s *Space) BeginFlush() (end func()) {
+	buffered := s.buffered.Load()
+	return func() { s.flushed.Store(buffered) }
 }
 
 // Measure asks the disk how much is free.
@@ -78,7 +134,9 @@ func (s *Space) Measure() {
 
 // measure needs mu. It looks at what is owed before the disk, since bytes move from one to the other.
 func (s *Space) measure() {
-	owed := s.booked + s.options.Owed()
+	flushed := s.flushed.Load()
+	s.counted = s.buffered.Load()
+	owed := s.booked + s.options.Owed() + s.counted - flushed
 	available, size, err := disk.Space(s.options.FS, s.options.Dir)
 	if err != nil { // then only a write can tell
 		s.left = math.MaxInt64 / 2
@@ -87,7 +145,6 @@ func (s *Space) measure() {
 	free := int64(min(available, math.MaxInt64/2))
 	s.reserve = s.reserveOf(size)
 	s.left = free - s.reserve - owed
-	s.options.SetReserve(s.reserve)
 	s.crowded.Store(available < size/4)
 	if full := free < s.reserve; s.inReserve.Swap(full) != full {
 		s.options.Logger.Warn("disk space", "full", full, "free", free)
@@ -95,7 +152,7 @@ func (s *Space) measure() {
 }
 
 func (s *Space) reserveOf(diskBytes uint64) int64 {
-	return int64(min(uint64(s.options.MaxReserve), diskBytes/10))
+	return int64(min(uint64(s.options.MaxReserve), diskBytes/ReserveShare))
 }
 
 // Left returns the bytes that writes may still take. It reports false if the disk doesn't say.
@@ -103,6 +160,13 @@ func (s *Space) Left() (bytes int64, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return max(s.left, 0), s.reserve > 0
+}
+
+// Reserve returns the bytes that are kept free, or zero if the disk doesn't say.
+func (s *Space) Reserve() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reserve
 }
 
 // Crowded reports whether less than a quarter of the disk was free at the last measurement.

@@ -19,7 +19,8 @@ import (
 func openOn(t *testing.T, fs disk.FS) *Index {
 	logger := slog.New(slog.DiscardHandler)
 	Check(disk.MakeDir(fs, "data/"+Folder))
-	x := Must(Open(Options{Dir: "data", FS: fs, PatientFS: fs, Memory: 1 << 20, Logger: logger}, health.NewLatch(logger)))
+	space := health.NewSpace(health.SpaceOptions{FS: fs, Dir: "data", Owed: func() int64 { return 0 }, Logger: logger})
+	x := Must(Open(Options{Dir: "data", FS: fs, PatientFS: fs, Memory: 1 << 20, Space: space, Logger: logger}, health.NewLatch(logger)))
 	t.Cleanup(func() { _ = x.Close() })
 	return x
 }

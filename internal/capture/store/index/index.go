@@ -3,10 +3,11 @@
 //
 // No other package uses Pebble, and this one keeps its habits from the others. Pebble spins
 // or panics on a bad disk (fs.go), carries on after a fatal error (fatal.go), stalls writers with
-// no way out (brake.go), reports some damage in words only (damage.go) and misses some (check.go).
+// no way out (brake.go), takes what space it likes (space.go), reports some damage in words only (damage.go) and misses some (check.go).
 package index
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"strings"
@@ -34,19 +35,24 @@ type Options struct {
 	// PatientFS is FS with reads that are repeated. It decides whether an index that couldn't be read is given up.
 	PatientFS disk.FS
 	Memory    int64 // the whole store's, of which the index takes a share
+	Space     *health.Space
 	Logger    *slog.Logger
 }
 
 // Index is safe for concurrent use.
 type Index struct {
-	options Options
-	dir     string
-	health  *health.Latch // the store's: any part's failure stops the index's writes, and the other way round
-	db      *pebble.DB
-	brake   brake
+	options  Options
+	dir      string
+	health   *health.Latch // the store's: any part's failure stops the index's writes, and the other way round
+	db       *pebble.DB
+	brake    brake
+	leeway   int64
+	bookings bookings
 
 	opened           atomic.Bool
 	closing          chan struct{}
+	working          context.Context // ends once it is closing, or the store has failed
+	stopWork         context.CancelFunc
 	broken           atomic.Pointer[error] // set once Pebble's results can't be trusted
 	backgroundErrors atomic.Int64
 }
@@ -56,8 +62,9 @@ type Index struct {
 func Open(options Options, latch *health.Latch) (*Index, error) {
 	x := &Index{
 		options: options, dir: options.FS.PathJoin(options.Dir, Folder), health: latch, closing: make(chan struct{}),
-		brake: brake{batch: max(options.Memory/16, 1<<20), turn: wait.NewTurn()},
+		brake: brake{batch: max(options.Memory/16, 1<<20), turn: wait.NewTurn()}, leeway: leewayOf(options), bookings: bookings{space: options.Space},
 	}
+	x.working, x.stopWork = context.WithCancel(latch.Context())
 	err := x.discardCondemned()
 	if err == nil {
 		err = x.openPebble()
@@ -70,7 +77,7 @@ func Open(options Options, latch *health.Latch) (*Index, error) {
 	if errors.Is(err, ErrDamaged) {
 		x.Condemn(err)
 	}
-	if x.db != nil {
+	if x.stopWork(); x.db != nil {
 		_ = x.Close() // the first error says more
 	}
 	return nil, err
@@ -84,15 +91,15 @@ func (x *Index) openPebble() error {
 		FormatMajorVersion: pebbleFormat,
 		MaxOpenFiles:       min(porch.FileLimit()/8, 1000),
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions. See brake.
-		MemTableSize: uint64(max(x.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 1 << 20, L0StopWritesThreshold: 1 << 20,
-		// In a storm of incidents the index is flushed four times a second, and each compaction writes all of the next level again.
-		L0CompactionThreshold:   40,
+		MemTableStopWritesThreshold: 1 << 20, L0StopWritesThreshold: 1 << 20,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{latestSecond.collector, oldestPeriod.collector},
 		EventListener: &pebble.EventListener{
 			BackgroundError: x.backgroundFailed,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.Condemn(info.Details) },
 		},
 	}
+	x.fitToLeeway(options)
+	x.bookings.listen(options.EventListener)
 	options.Experimental.SpanPolicyFunc = splitTables
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Most of what passes through the upper levels is hashes and marks, and is soon replaced.
@@ -118,6 +125,7 @@ func (x *Index) openPebble() error {
 // Close drops what hasn't been flushed. It must be called once.
 func (x *Index) Close() error {
 	close(x.closing)
+	x.stopWork()
 	return x.db.Close()
 }
 
