@@ -74,8 +74,7 @@ func (c *Client) compare(ctx context.Context, v *view, log *succession.Log, requ
 	if reply.InGap && log.IsDamagedAt(request.From+history.Pos(reply.Same)) && mayPass(request.Log) {
 		return protocol.CompareReply{}, nil, fmt.Errorf("%w: no copy of a record can be read for now", source.ErrUnavailable)
 	}
-	period := history.Period(c.Map().Retention)
-	at := time.Now().Truncate(period).Add(period)
+	at := protocol.RenewalTime(time.Now(), c.Map().Retention)
 	same := succession.Between(request.From+history.Pos(reply.Expired), request.From+history.Pos(reply.Same)-1)
 	for _, p := range log.Pieces { // a node takes no copy of what it has expired
 		if lapsed := c.scarce(p, same).Intersect(succession.Between(1, p.Run.ExpiredAnywhere())); len(lapsed) > 0 {

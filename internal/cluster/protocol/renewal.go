@@ -22,6 +22,18 @@ const (
 	mostRenewals = 144
 )
 
+// CopyLife is for how long a node's acknowledgement counts towards a save. After that the records are sent to it again.
+// Nodes keep records for twice as long past retention, and renew those that they have held for longer than this.
+func CopyLife(retention time.Duration) time.Duration {
+	return max(history.Period(retention)/16, time.Second)
+}
+
+// RenewalTime is the At of a renewal that is made now.
+func RenewalTime(now time.Time, retention time.Duration) time.Time {
+	period := history.Period(retention)
+	return now.Truncate(period).Add(period)
+}
+
 // Claim returns the claim that makes the renewal.
 func (r Renewal) Claim(epoch uint64) Claim {
 	mark := Jump{From: renewalMark, To: r.After}
