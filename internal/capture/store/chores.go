@@ -52,7 +52,7 @@ func (s *Store) freeSpace() error {
 	}
 	err := errors.Join(s.health.Fail(s.shelf.sync()), s.expireOld())
 	if s.Err() == nil {
-		err = errors.Join(err, s.reclaim(), s.refile())
+		err = errors.Join(err, s.reclaim(), s.refile(), s.gather())
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // To spell out what a peer has missed costs more than it did to take it, and falls on the nodes that carry all
 // acknowledgements meanwhile. But that peer mostly holds what the records rest on, and so can keep them short.
 
-// ReadAsStored is Read for a peer's Import. Its blocks may be short, unless the room has damage, and their chains are then unchecked.
+// ReadAsStored is Read for a peer's Import. Its blocks may be short, unless the room has damage, and Import then checks their chains.
 func (s *Store) ReadAsStored(name string, wants []Want, maxBytes int) ([]Block, error) {
 	sp := s.spelling(name, new(hand))
 	_, err := s.partOf(name, func(r *room) Room {
@@ -26,7 +27,7 @@ func (s *Store) ReadAsStored(name string, wants []Want, maxBytes int) ([]Block, 
 }
 
 // founded returns those of some opened blocks that may be imported, in an order in which each short one follows all that it
-// rests on. It leaves out a short one that the store couldn't spell out, or whose foundation might expire before it is filed.
+// rests on. It spells out each short one, and leaves out any that it can't, or whose foundation might expire before it is filed.
 func (s *Store) founded(blocks []Block) (founded []Block, _ error) {
 	for len(blocks) > 0 {
 		n := 1
@@ -53,7 +54,9 @@ func (s *Store) foundedInRoom(waiting []Block) (founded []Block, _ error) {
 	}
 	f := foundation{held: held, baseOf: s.options.ClaimBase, runs: map[RunID]*foundationRun{}}
 	takesShort, oldest := s.mayHoldShort() && s.cutter.of(name) == nil, s.Now().Add(-time.Duration(s.retention.Load())/2)
-	for before := -1; len(founded) > before; { // a block may rest on a later one, of another replica's
+	chains := chainCheck{store: s}
+	defer chains.close()
+	for before := -1; len(founded) > before && err == nil; { // a block may rest on a later one, of another replica's
 		before = len(founded)
 		waiting = slices.DeleteFunc(waiting, func(b Block) bool {
 			isYoung := b.Arrived.IsZero() || b.Arrived.After(oldest)
@@ -61,12 +64,15 @@ func (s *Store) foundedInRoom(waiting []Block) (founded []Block, _ error) {
 			if !isFounded {
 				return false
 			}
-			f.add(b.Opened)
-			founded = append(founded, b)
+			isSound, failure := chains.holdsIn(b.Opened)
+			if err = errors.Join(err, failure); isSound {
+				f.add(b.Opened)
+				founded = append(founded, b)
+			}
 			return true
 		})
 	}
-	return founded, nil
+	return founded, err
 }
 
 // foundation is what a room will hold once some blocks are filed.

@@ -94,3 +94,16 @@ func TestARoomWithDamageIsCopiedWhole(t *testing.T) {
 		Equal(t, "and after", slices.ContainsFunc(peer.asStored(1025, 1280, "a"), isShort), false)
 	})
 }
+
+func TestAShortBlockThatBreaksItsChainIsNotImported(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		peer, s, a := openShort(t, vfs.NewMem()), openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 200)
+		peer.sendSpoilt(a, 100)
+		Check(peer.Flush(t.Context()))
+		Check(s.Import(peer.asStored(1, 200, "a")))
+		Equal(t, "it takes the spoilt record for a copy", s.positions("a").Has(100), false)
+		Check(s.Import(everything(peer.Store, a, 1)))
+		Equal(t, "what it holds once the peer has spelled them out", s.positions("a"), history.Between(1, 64).Add(129, 200))
+		Equal(t, "what the peer knows to be damaged", holdingOf(peer.Store, a, 1).Damaged, history.Between(65, 128))
+	})
+}

@@ -19,9 +19,9 @@ type Block struct {
 
 // Import durably stores other nodes' blocks as they are, of any rooms. It
 // mends damage, and passes over blocks that hold nothing new.
-// It checks their checksums and how they link to what is held; their chains
-// were checked by the node that made them. A short one's is checked as it is read,
-// and it is passed over too unless the store can spell it out (copy_short.go).
+// It checks their checksums and how they link to what is held; a whole one's chains
+// were checked by the node that made it. A short one is passed over too, unless the store
+// can spell it out and its chains hold (copy_short.go).
 func (s *Store) Import(blocks []Block) (err error) {
 	if err := s.enterToWrite(); err != nil {
 		return err

@@ -46,16 +46,16 @@ func (s *Store) refile() error {
 
 // date reads when a file's first block arrived, or all of them.
 func (s *Store) date(f *blockFile, all bool) error {
-	earliest, latest, enough := f.id.period, time.Unix(1, 0), errors.New("enough")
+	earliest, latest := f.id.period, time.Unix(1, 0)
 	bad, err := s.shelf.scan(f.id, 0, f.durable, func(_ location, b Block) error {
 		if earliest = min(earliest, b.Arrived.Unix()); !all {
-			return enough
+			return errEnough
 		} else if b.Arrived.After(latest) {
 			latest = b.Arrived
 		}
 		return s.calls.closing.Err()
 	})
-	if err != nil && !errors.Is(err, enough) {
+	if err != nil && !errors.Is(err, errEnough) {
 		return err
 	}
 	if f.earliest = earliest; all && bad > 0 { // what can't be read now may be newer, and be put right

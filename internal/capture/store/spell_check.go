@@ -1,0 +1,65 @@
+package store
+
+import "example.com/splitpoint/internal/format/block"
+
+// A short block's checksum was made after its records had lain in memory, so only their chain shows that they are
+// what was sent. A merge checks that, unless its period came too fast. The scrub then does, once for each file.
+// And a node checks a peer's before it counts as a copy, so that one node's fault never spoils two.
+
+// spellingCost is how many bytes of the scrub's pace each byte counts for that is spelled out.
+const spellingCost = 4
+
+// chainCheck spells out short blocks, which come in order of room.
+type chainCheck struct {
+	store *Store
+	hand  hand
+	room  *spelling
+}
+
+// checkShelved turns what breaks its chain into damage.
+func (c *chainCheck) checkShelved(at location, b Block) error {
+	opened, err := block.Open(b.Data)
+	if err != nil {
+		return err
+	}
+	sp := c.spellingOf(opened.Room)
+	defer sp.recycle()
+	_, err = sp.shelved(opened, at, nil)
+	return err
+}
+
+// holdsIn reports whether a block that isn't stored yet is whole, or its chains hold. It may rest on the one before it.
+func (c *chainCheck) holdsIn(b *block.Block) (bool, error) {
+	if !b.IsShort() {
+		return true, nil
+	}
+	batch, err := b.Batch()
+	if err != nil {
+		return false, nil //nolint:nilerr // the peer finds that out too, once it is asked for the records whole
+	}
+	sp := c.spellingOf(b.Room)
+	sp.needMemory()
+	sp.weight += b.Weight()
+	defer sp.recycle()
+	spans, err := sp.all(batch)
+	return len(spans) > 0, err
+}
+
+func (c *chainCheck) spellingOf(room string) *spelling {
+	if c.room == nil || c.room.room != room {
+		c.endRoom()
+		c.room = c.store.spelling(room, &c.hand)
+	}
+	return c.room
+}
+
+func (c *chainCheck) endRoom() {
+	if c.room != nil {
+		c.room.release()
+	}
+}
+
+func (c *chainCheck) close() {
+	c.endRoom()
+	c.hand.close()
+}
