@@ -60,7 +60,7 @@ func (s *Store) Refuses() bool { return s.Err() != nil || s.Full() }
 
 // payIfPinched makes blocks of the drafts and frees the log, which gives back most of what they had booked.
 func (s *Store) payIfPinched() {
-	if s.Full() && s.backlog.bytes.Load()+s.log.wal.Size() > 0 {
+	if s.Full() && s.backlog.owed()+s.log.wal.Size() > 0 {
 		_ = s.flush(s.calls.closing) // it has failed the store, or that is closing
 	}
 }

@@ -27,6 +27,7 @@ type drive struct {
 	random *rand.Rand
 	fs     *vfs.MemFS
 	lying  bool // syncs do nothing
+	tight  bool // a fifth is free
 	ailments
 
 	// After a failed fsync Linux takes the pages for clean: they read back, and
@@ -276,6 +277,8 @@ func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	m.drive.change(func() {
 		if m.drive.full+m.drive.crowded > 0 {
 			usage.AvailBytes = 0
+		} else if m.drive.tight {
+			usage.AvailBytes = usage.TotalBytes / 5
 		}
 	})
 	return usage, nil

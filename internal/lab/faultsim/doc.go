@@ -17,6 +17,7 @@
 //	cursors_test.go                   restarts on stored feeds and sweepers' places, and streams of blocks
 //	meetings_test.go, guest_test.go   ordinary things that meet, and the recorders that time them
 //	short_test.go                     nodes that miss short records, and recorders that send none
+//	crowded_test.go                   expiry on disks that are crowded or full
 //	stranger_test.go                  what a silent recorder may refuse, and what it must
 //	again_test.go                     an answer during a cut, against the one after it
 //	world_test.go, recovery_test.go   one schedule, from start to end
@@ -51,6 +52,8 @@
 //     nodes beside a dead one, reboots, old cluster files, and commands that are interrupted or give up the zones.
 //   - From 2,000,000,001, for `TestShortSchedules`: a plain, an aimed, a runs' or a merging schedule, in which nodes also
 //     miss single packs, or get them spoilt. Most have few checkpoints, and in a third one recorder sends only whole records.
+//   - From 7,000,000,001, for `TestCrowdedSchedules`: an expiring schedule of another family, a third of them with late tails or
+//     repeats. Disks are so crowded that nodes gather blocks, and for a time all are full, or all but one.
 //
 // With `-only-again` a schedule has no faults of
 // its own, and only asks again after a cut.

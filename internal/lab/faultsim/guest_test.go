@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -19,6 +20,7 @@ type guest struct {
 	*spell
 	machine  string
 	recorder *recorder.Recorder
+	expired  sync.Map // the rooms for which it has reported ErrExpired
 }
 
 func (s *spell) addGuest(machine string) *guest {
@@ -28,6 +30,8 @@ func (s *spell) addGuest(machine string) *guest {
 		OnError: func(err error) {
 			if s.note("%s reports: %v", machine, err); !s.expiring() || !errors.Is(err, recorder.ErrExpired) {
 				s.violate(liveness, "%s fails a log whose writers agree: %v", machine, err)
+			} else if failure, ok := errors.AsType[*recorder.Error](err); ok {
+				g.expired.Store(failure.Room, true)
 			}
 		},
 	}))

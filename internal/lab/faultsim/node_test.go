@@ -45,7 +45,7 @@ func (w *world) addHost(config *cluster.Config) *host {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	h := &host{world: w, name: config.Name, config: config, witness: newMemory()}
-	h.drive = &drive{random: w.randomFor("disk of " + h.name), fs: vfs.NewCrashableMem(), lying: w.sabotage.lyingDisks}
+	h.drive = &drive{random: w.randomFor("disk of " + h.name), fs: vfs.NewCrashableMem(), lying: w.sabotage.lyingDisks, tight: w.crowded}
 	w.hosts = append(w.hosts, h)
 	h.start()
 	return h

@@ -24,7 +24,7 @@ type SpaceOptions struct {
 	Dir string
 	// MaxReserve bounds the bytes that are kept free, which are otherwise a tenth of the disk.
 	MaxReserve int64
-	// Owed returns the bytes that are in memory, and have yet to be written as blocks.
+	// Owed returns the bytes that are in memory, and have yet to be written as blocks or given to the index.
 	Owed   func() int64
 	Logger *slog.Logger
 }
@@ -41,6 +41,7 @@ type Space struct {
 
 	mu        sync.Mutex
 	left      int64 // beyond the reserve and all that is owed
+	measured  int64 // left, at the last measurement
 	reserve   int64
 	booked    int64     // by calls in progress
 	counted   int64     // how much of buffered left allows for
@@ -94,8 +95,9 @@ func (s *Space) AwaitRoom(ctx context.Context, bytes int64) (done func(), err er
 }
 
 // has reports whether so many bytes are left beyond the reserve. It needs mu.
+// A small write may come to several times what it books, so that measures again long before all is booked.
 func (s *Space) has(bytes int64) bool {
-	if s.countBuffered(); s.left < bytes {
+	if s.countBuffered(); s.left < bytes || s.left < s.measured-s.measured/8 {
 		s.measure()
 	}
 	return s.left >= bytes
@@ -145,6 +147,7 @@ func (s *Space) measure() {
 	free := int64(min(available, math.MaxInt64/2))
 	s.reserve = s.reserveOf(size)
 	s.left = free - s.reserve - owed
+	s.measured = s.left
 	s.crowded.Store(available < size/4)
 	if full := free < s.reserve; s.inReserve.Swap(full) != full {
 		s.options.Logger.Warn("disk space", "full", full, "free", free)
