@@ -13,9 +13,9 @@ import (
 //     and stops reading once packs are at theirs. Senders spool.
 //   - It has missed so many packs that its logs have two million holes: refuses packs until repair has filled
 //     half of them, or their rooms have left memory. The other nodes save meanwhile.
-//   - Less than 1 GiB of the disk would be free once all that it has taken is in blocks (a tenth, on a disk
+//   - Less than 1 GiB of the disk would be free once all that it has taken is in blocks and in the index (a tenth, on a disk
 //     under 10 GiB): refuses writes and fails its health check, and goes on reading and expiring. It takes
-//     writes again when there is room.
+//     writes again when there is room. The same holds while a compaction of the index waits for room.
 //   - Something else has filled the disk completely, also at the start: serves what it has, keeping in memory
 //     what it recovers, takes changes of the map, and goes on expiring. It opens its store again by itself
 //     once a quarter of that 1 GiB is free.

@@ -36,10 +36,18 @@ func (m *merging) turn(ctx context.Context, step func() error) error {
 	return step()
 }
 
+func (m *merging) freeingTurn(_ context.Context, _ bool, step func() error) error {
+	if m.onlyMerges.Load() {
+		return nil
+	}
+	return step()
+}
+
 // merging is a store that merges while it is told that it is idle.
 type merging struct {
 	*Store
 	idle, erased atomic.Bool
+	onlyMerges   atomic.Bool // so it gathers nothing on a crowded disk
 }
 
 func openMerging(t *testing.T, fs disk.FS, level uint8) *merging {
@@ -52,7 +60,7 @@ const asAtThePeak = 1
 func openSpellingAt(t *testing.T, fs disk.FS, level uint8, rate int64) *merging {
 	m := new(merging)
 	m.Store = Must(Open(Options{
-		Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, Level: level, MergeTurn: m.turn, SpellingRate: rate,
+		Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, Level: level, MergeTurn: m.turn, FreeingTurn: m.freeingTurn, SpellingRate: rate,
 		Erased: func(room string) bool { return room == secretRoom && m.erased.Load() },
 	}))
 	t.Cleanup(func() { _ = m.Close() })
@@ -119,6 +127,7 @@ func TestAMergeWaitsForItsLevelIdleTimeAndSpace(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		m := openMerging(t, fs, 0)
+		m.onlyMerges.Store(true)
 		m.scatter(t)
 		m.merge()
 		Equal(t, "files at level 0", m.Stats().MergedFiles, int64(0))

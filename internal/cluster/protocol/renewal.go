@@ -25,7 +25,7 @@ const (
 // CopyLife is for how long a node's acknowledgement counts towards a save. After that the records are sent to it again.
 // Nodes keep records for twice as long past retention, and renew those that they have held for longer than this.
 func CopyLife(retention time.Duration) time.Duration {
-	return max(history.Period(retention)/16, time.Second)
+	return max(history.Period(retention)/64, time.Second)
 }
 
 // RenewalTime is the At of a renewal that is made now.

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,29 +45,27 @@ func TestOnlyAWriteThatFreesSpaceMayUseTheReserve(t *testing.T) {
 }
 
 func TestTheIndexOwesWhatItBuffersAndWritesWaitForItsCompactions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const free, reserve = 1000, 800
-		fs := vfs.NewMem()
-		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 10 * reserve})
-		s := NewSpace(SpaceOptions{FS: fs, MaxReserve: 1 << 30, Logger: slog.New(slog.DiscardHandler), Owed: func() int64 { return 0 }})
-		takes := func(bytes int64) bool {
-			done, err := s.Book(bytes)
-			if err == nil {
-				done()
-			}
-			return err == nil
+	const free, reserve = 1000, 800
+	fs := vfs.NewMem()
+	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 10 * reserve})
+	s := NewSpace(SpaceOptions{FS: fs, MaxReserve: 1 << 30, Logger: slog.New(slog.DiscardHandler), Owed: func() int64 { return 0 }})
+	takes := func(bytes int64) bool {
+		done, err := s.Book(bytes)
+		if err == nil {
+			done()
 		}
-		s.Buffer(free - reserve)
-		Equal(t, "it takes a write before the flush", takes(1), false)
-		s.BeginFlush()()
-		Equal(t, "and after it", takes(1), true)
+		return err == nil
+	}
+	s.Buffer(free - reserve)
+	Equal(t, "it takes a write before the flush", takes(1), false)
+	s.BeginFlush()()
+	Equal(t, "and after it", takes(1), true)
 
-		Must(s.AwaitRoom(t.Context(), free-reserve/8))()
-		go func() { Must(s.AwaitRoom(t.Context(), free))() }()
-		time.Sleep(time.Minute)
-		Equal(t, "it takes a write while a compaction waits", takes(1), false)
-		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 * free, TotalBytes: 10 * reserve})
-		time.Sleep(time.Second)
-		Equal(t, "and once that had room", takes(1), true)
-	})
+	Must(s.BookToCompact(free - reserve/8))()
+	_, err := s.BookToCompact(free)
+	Equal(t, "a larger one", err, ErrFull)
+	Equal(t, "it takes a write, or an opening, while that waits", takes(1) || s.TakesAnOpening(), false)
+	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2 * free, TotalBytes: 10 * reserve})
+	Must(s.BookToCompact(free))()
+	Equal(t, "and once it had room", takes(1), true)
 }

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/disk"
-	"example.com/splitpoint/internal/base/wait"
 )
 
 // ReserveShare is the part of a small disk that is kept free.
@@ -45,7 +43,7 @@ type Space struct {
 	reserve   int64
 	booked    int64     // by calls in progress
 	counted   int64     // how much of buffered left allows for
-	awaiting  int       // calls of AwaitRoom
+	lacked    int64     // the free bytes that a compaction waits for
 	lastShort time.Time // when a write was last refused
 }
 
@@ -60,7 +58,7 @@ func NewSpace(options SpaceOptions) *Space {
 func (s *Space) Book(bytes int64) (done func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.awaiting > 0 || !s.has(bytes) {
+	if s.lacked > 0 || !s.has(bytes) {
 		s.lastShort = time.Now()
 		return nil, ErrFull
 	}
@@ -77,20 +75,15 @@ func (s *Space) BookToFree(bytes int64) (done func(), err error) {
 	return s.book(bytes), nil
 }
 
-// AwaitRoom is BookToFree for a compaction, which can't be put off for good. While it waits Book fails, so that expiry makes the room.
-func (s *Space) AwaitRoom(ctx context.Context, bytes int64) (done func(), err error) {
-	const lookEvery = 250 * time.Millisecond
+// BookToCompact is BookToFree for a compaction, which can't be put off for good. Once it has failed, so does
+// Book, until it is called again and succeeds. Expiry makes the room meanwhile.
+func (s *Space) BookToCompact(bytes int64) (done func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.has(bytes + min(bytes, s.reserve/8) - s.reserve) {
-		s.awaiting++
-		s.mu.Unlock()
-		err := wait.For(ctx, lookEvery)
-		s.mu.Lock()
-		if s.awaiting--; err != nil {
-			return nil, err
-		}
+	if s.lacked = bytes + min(bytes, s.reserve/8); !s.has(s.lacked - s.reserve) {
+		return nil, ErrFull
 	}
+	s.lacked = 0
 	return s.book(bytes), nil
 }
 
@@ -188,8 +181,11 @@ func (s *Space) Full() bool {
 // TakesAnOpening reports whether writes work, with enough room to make blocks of
 // the log and to expire old ones, though perhaps not yet to take packs.
 func (s *Space) TakesAnOpening() bool {
+	s.mu.Lock()
+	lacked := s.lacked
+	s.mu.Unlock()
 	available, size, err := disk.Space(s.options.FS, s.options.Dir)
-	if err == nil && available <= uint64(s.reserveOf(size)/4) {
+	if err == nil && available <= uint64(s.reserveOf(size)/4+lacked) {
 		return false
 	}
 	return s.tryWrites() == nil

@@ -60,8 +60,10 @@ func (x guardedFS) GetDiskUsage(name string) (vfs.DiskUsage, error) {
 }
 
 func (x guardedFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
-	if category == compacting && x.index.bookings.awaitRoom(x.index.working) != nil && x.index.health.Err() == nil {
-		return nil, pebble.ErrCancelledCompaction // the index is closing
+	if category == compacting {
+		if err := x.index.awaitBooking(); err != nil {
+			return nil, err
+		}
 	}
 	if err := x.park(); err != nil {
 		return nil, err
