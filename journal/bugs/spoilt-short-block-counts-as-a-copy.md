@@ -1,11 +1,15 @@
-# A short block that was spoilt in memory counts as a copy (open)
+# A short block that was spoilt in memory counted as a copy
 
 **Found by** the independent check, reading the store against the rule that repair counts only copies that can be spelled out.
 
-**How it shows.** A record goes wrong in a node's memory after its pack's sum was checked, and before its block gets a checksum. A merge that spells the block out makes that damage, and repair mends it. A period that came too fast is only joined, so there nothing but a reader finds it: the scrub checks checksums, and a peer copies the block as it is stored. So two nodes can count on one wrong copy. If the third then loses its disk, those records are refused as `chain`, up to the checkpoints on both sides. No reader gets them.
+**How it showed.** A record goes wrong in a node's memory after its pack's sum was checked, and before its block gets a checksum. In a period that came too fast to be spelled out, only a reader found that. A peer copied the block as it was, so two nodes could count on one wrong copy. If the third then lost its disk, the records were refused as `chain`. On real processes [it didn't happen](../independent-check.md#flipped-bits-and-lost-records).
 
-It takes faulty memory or a faulty encoder, and then two lost disks, or one if the record had only two copies. On real processes [it didn't happen](../independent-check.md#flipped-bits-and-lost-records).
+**Cause.** The scrub and `Import` checked only checksums.
 
-**Not mended,** since both ways cost what the peak lacks: the scrub could spell short blocks out, or `ReadAsStored` merged ones.
+**Fix.** `Import` spells out each short block before it stores it. It passes over one that fails, and repair then asks for those records whole, so the peer finds its own damage. The scrub spells out each merged file's short blocks once.
 
-**Test.** `TestRecordsThatBreakTheirChainAreNoCopyOnceMergedAndScrubbed`, expected to fail.
+**Cost.** About 0.5 µs a record on the node that copies, and again in the first scrub after each start.
+
+**What is left.** A node's own spoilt block counts until its merge, its scrub, a reader or a peer's copy reaches it. Whole blocks are still copied on their checksums.
+
+**Tests.** `TestAShortBlockThatBreaksItsChainIsNotImported` and `TestRecordsThatBreakTheirChainAreNoCopyOnceMergedAndScrubbed` in `internal/capture/store`.

@@ -173,7 +173,7 @@ func TestAClusterStaysOneSizeAndGetsOverFullDisks(t *testing.T) {
 		s.run(3)
 		wantSteady("after five retentions")
 		for replica, rec := range s.recorders {
-			Equal(t, "records that "+replica+" has lost", rec.Stats().Lost, 0)
+			Equal(t, "records that "+replica+" has lost", rec.Stats().Lost, uint64(0))
 		}
 		s.filled.Store(true)
 		s.run(1)
