@@ -306,7 +306,8 @@ func TestRetentionCutsAtCheckpointsAndFreesSpace(t *testing.T) {
 		Equal(t, "first readable", slices.Index(readable(t, s, l, 2), true), 111)
 
 		time.Sleep(30 * time.Minute)
-		put(t, s, l.Run(2, 250, 300))
+		lapsed := []Refusal{{Err: ErrLapsed, Positions: Stretch{From: 250, To: 300}}}
+		Equal(t, "the answer to a repeat", Must(s.Append(t.Context(), packtest.Pack(l.Run(2, 250, 300)))), lapsed)
 		h := holdingOf(s, l, 2)
 		Equal(t, "at last", []int{int(h.Expired), len(h.Extents), len(h.Damaged)}, []int{300, 0, 0})
 		Equal(t, "last floor", Must(s.Checkpoint(idOf(l, 2), 300)), l.After[300])

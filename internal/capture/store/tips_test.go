@@ -42,8 +42,11 @@ func TestATipHeedsEveryChangeToItsRoom(t *testing.T) {
 		"import of a fork": {
 			func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, fork.Run(1, 15, 30)))) }, []Refusal{{Index: 0, Err: ErrConflict}}, []Stretch{{From: 1, To: 10}, {From: 15, To: 30}},
 		},
-		"expiry": {func(_ *testing.T, s *Store) { Check(s.Expire(l.Room, Floors{idOf(l, 1): {l.After[15]}})) }, nil, []Stretch{{From: 16, To: 20}}},
-		"drop":   {func(_ *testing.T, s *Store) { Must(s.Drop("r", false, func(Room) bool { return true })) }, nil, []Stretch{{From: 11, To: 20}}},
+		"expiry": {
+			func(_ *testing.T, s *Store) { Check(s.Expire(l.Room, Floors{idOf(l, 1): {l.After[15]}})) },
+			[]Refusal{{Err: ErrLapsed, Positions: Stretch{From: 11, To: 15}}}, []Stretch{{From: 16, To: 20}},
+		},
+		"drop": {func(_ *testing.T, s *Store) { Must(s.Drop("r", false, func(Room) bool { return true })) }, nil, []Stretch{{From: 11, To: 20}}},
 	} {
 		for _, wait := range []time.Duration{0, 61 * time.Second} { // which hands the tip on to a new draft
 			t.Run(name+" after "+wait.String(), func(t *testing.T) {
