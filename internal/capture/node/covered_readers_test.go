@@ -2,17 +2,24 @@ package node_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/audit"
 	"example.com/splitpoint/internal/debug/compare"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/rebuild"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -158,5 +165,72 @@ func TestAServerThatHasJustFallenSilentCostsCompareOneWait(t *testing.T) {
 		if took := time.Since(began); took > protocol.MaxLag+2*time.Second {
 			r.Errorf("it took %v", took)
 		}
+	})
+}
+
+func TestNoReaderAnswersPastWhatARestoreOfAllNodesMayHaveLost(t *testing.T) {
+	for _, isLoadedAgain := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			stay := func(n, before, after int) {
+				rec := r.recorder(fmt.Sprint("server ", n))
+				for _, replica := range []string{"a", "b"} {
+					log := Must(rec.Log("r", replica))
+					Check(log.Restore(counterAt(n-1, before)))
+					change := history.Change{Key: "k", Before: counterAt(0, before).Values["k"], After: counterAt(0, after).Values["k"]}
+					Check(log.Append(&recorder.Event{ID: history.ID{Origin: "u", Seq: uint64(n)}, Payload: []byte(`{"op":"add","key":"k","n":1}`), Changes: []history.Change{change}}))
+				}
+				Check(rec.Close(r.soon()))
+				time.Sleep(5 * time.Second)
+			}
+			stay(2, 1, 2)
+			r.awaitWhole()
+			restore := r.putAllBack(true)
+			stay(3, 2, 99)
+			r.reboot(r.names()...)
+			if restore(); isLoadedAgain {
+				stay(4, 99, 100)
+			}
+			Equal(r.T, "diff", r.diffed("r"), "0 and a refusal")
+			_, err := rebuild.Replica(r.soon(), r.reader, rebuild.Query{Room: "r", Replica: "b", Replayer: replay.New(kv.Reducer{})})
+			Equal(r.T, fmt.Sprint("rebuild refuses: ", err), inspect.IsRefusal(err), true)
+			list := Must(inspect.List(Must(inspect.Open(r.soon(), r.reader, "r")), "b", source.Bound{}, source.Bound{}))
+			err = list.Walk(true, inspect.Walk, func(*timeline.Entry, history.StateHash) error { return nil })
+			Equal(r.T, "cat", fmt.Sprint(err), `replica "b" lacks positions from 3 on (gap)`)
+		})
+	}
+}
+
+func TestAnExportKeepsARestoreOfAllNodesForAsLongAsItsSourceDoes(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		loadNew(home, "a", "b")
+		r.flush(home)
+		time.Sleep(15 * time.Second)
+		r.awaitWhole()
+		r.putAllBack(true)()
+		time.Sleep(2 * retention) // and nothing expires, since nobody has confirmed it
+		Equal(r.T, "the cluster", r.answer(r.reader), "refused gap")
+		Equal(r.T, "its export", r.answer(r.exported()), "refused gap")
+	})
+}
+
+func TestAnExportWithAStartNamesAQuietRoomsSkip(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		rec, since := r.recorder("server"), source.Bound{Time: time.Now()}
+		a, b := Must(rec.Log("r", "a", "a", "b")), Must(rec.Log("r", "b", "a", "b"))
+		for n := 1; n <= 3; n++ {
+			addOne(a, n, n)
+		}
+		addOne(b, 1, 1)
+		Check(b.Append(&recorder.Event{ID: history.ID{Origin: "u", Seq: 3}, Payload: []byte(`{"op":"add","key":"k","n":1}`),
+			Changes: []history.Change{{Key: "k", Before: counterAt(1, 1).Values["k"], After: counterAt(2, 2).Values["k"]}}}))
+		time.Sleep(15 * time.Second)
+		path := filepath.Join(r.TempDir(), "r.split")
+		Must(archive.Export(r.soon(), path, r.reader, archive.Request{Room: "r", Since: since}))
+		file := Must(archive.Open(r.soon(), path, nil))
+		defer file.Close()
+		Equal(r.T, "the file", r.answer(file), "skipped on b")
 	})
 }

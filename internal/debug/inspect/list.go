@@ -77,6 +77,15 @@ func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Li
 	}
 	l := &Listing{From: first, To: part.Last(), log: log, open: until.IsZero()}
 	l.missing = scope.Sort(slices.Concat(part.Missing, scope.SealedEnds(log.Log, first-pauseAt(since), l.To)))
+	last := l.To + pauseAt(until)
+	if part.Open {
+		last = log.End + 1
+	}
+	for _, m := range scope.UndoneRuns(log.Log) {
+		if first+1-pauseAt(since) <= m.From && m.From <= last {
+			l.missing = scope.Sort(append(l.missing, m))
+		}
+	}
 	l.ranges = RangesOf(part, first)
 	if log.Expired > 0 && first == log.Expired+1 && since.Replica != replica {
 		l.Notes = append(l.Notes, fmt.Sprintf("positions up to %d are no longer kept", log.Expired))

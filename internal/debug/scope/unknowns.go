@@ -14,6 +14,11 @@ import (
 // Unknowns lists where a replica may have done what its log doesn't show, from the first position that is kept.
 func Unknowns(l *timeline.Log) []source.Missing {
 	missing := slices.Concat(l.Lacks(l.Expired+1, l.End), Tears(l.Log, l.Expired+1, l.End))
+	for _, m := range UndoneRuns(l.Log) {
+		if m.From > l.Expired && !slices.Contains(missing, m) {
+			missing = append(missing, m)
+		}
+	}
 	if l.Tail != source.Closed && l.Tail != source.Live {
 		missing = append(missing, Tail(l, 0))
 	}

@@ -169,6 +169,11 @@ func (s *shop) Head(ctx context.Context, room string) (source.Head, error) {
 	return head, err
 }
 
+// FreshHead implements source.Source.
+func (s *shop) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	return s.Head(ctx, room)
+}
+
 func (s *shop) chance(p float64) bool { return s.Float64() < p }
 
 func shopTime(second int) time.Time { return time.Unix(int64(1e9+second), 0).UTC() }
