@@ -95,10 +95,12 @@ func (r *Record) MarkSpellings(given *Record) {
 	numbers := 0
 	for _, input := range given.inputs() {
 		for _, spelling := range canon.Spellings(*input) {
-			if spelling == canon.WholeFloat {
+			switch spelling {
+			case canon.WholeFloat:
 				floats = append(floats, strconv.Itoa(numbers))
-			} else if spelling == canon.NegativeZero {
+			case canon.NegativeZero:
 				floats = append(floats, "-"+strconv.Itoa(numbers))
+			case canon.Plain:
 			}
 			numbers++
 		}

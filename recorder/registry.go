@@ -34,6 +34,8 @@ type Row = registrar.Row
 var (
 	// ErrUnregistered says that neither the registry nor the nodes have taken a run. The host must not load the room, and may try again.
 	ErrUnregistered = registrar.ErrUnregistered
+	// ErrRegistryFails is a warning, which a recorder gives each time that its reads of the registry begin to fail.
+	ErrRegistryFails = registrar.ErrRegistryFails
 	// ErrOtherGeneration is a warning, which a recorder gives once. From then on only the nodes can take its runs.
 	ErrOtherGeneration = registrar.ErrOtherGeneration
 )

@@ -10,4 +10,4 @@
 
 **Cost.** Each repeat sends the state, as it did for commands that hold none.
 
-**Test.** `TestRepeatsUseNoHeldState` in `internal/debug/verdict`.
+**Test.** `TestRepeatsUseNoHeldState` in `internal/debug/verdict`. The script `whole.txtar` demanded that only one request carry a state, and now counts the repeats too.

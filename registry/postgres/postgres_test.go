@@ -3,15 +3,22 @@ package postgres_test
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/lab/pgtest"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/registry/postgres"
@@ -78,7 +85,7 @@ func TestTheGenerationChangesWheneverRowsMayBeLost(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t).Open()
 	r := postgres.New(db)
-	for _, loss := range []string{postgres.NewGeneration, "DROP TABLE splitpoint_runs", "DROP TABLE splitpoint_runs, splitpoint_registry"} {
+	for _, loss := range []string{postgres.NewGeneration, "TRUNCATE splitpoint_runs", "DROP TABLE splitpoint_runs", "DROP TABLE splitpoint_runs, splitpoint_registry"} {
 		before := generationOf(t, r)
 		Must(db.ExecContext(t.Context(), loss))
 		Equal(t, loss, generationOf(t, r) != before, true)
@@ -132,4 +139,125 @@ func TestARoleWithTheLeastRightsWillDo(t *testing.T) {
 	Must(r.Add(t.Context(), rowOf("r", "01")))
 	Equal(t, "the rows", idsOf(t, r, "r"), "01")
 	Check(r.Remove(t.Context(), []recorder.Row{rowOf("r", "01")}))
+}
+
+func TestAPromotionBeginsANewGeneration(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t)
+	r := postgres.New(primary.Open())
+	before := generationOf(t, r)
+	Equal(t, "the parts of a first generation, as v0.6 reads it", strings.Count(before, "/"), 1)
+	standby := primary.Standby()
+	standby.Crash()
+	Must(r.Add(t.Context(), rowOf("r", "01")))
+	primary.Crash()
+	standby.Restart()
+	standby.Promote()
+
+	r = postgres.New(standby.Open())
+	Equal(t, "the rows that are left", idsOf(t, r, "r"), "")
+	Equal(t, "whether the generation is the same", generationOf(t, r) == before, false)
+}
+
+// synchronous returns a primary whose commits wait for its standby.
+func synchronous(t *testing.T) (primary, standby *pgtest.Server) {
+	primary = pgtest.Start(t)
+	Must(primary.Open().ExecContext(t.Context(), postgres.Schema+
+		"CREATE ROLE product LOGIN; GRANT SELECT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
+	standby = primary.Standby()
+	Must(primary.Open().ExecContext(t.Context(), "ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'"))
+	primary.Crash()
+	primary.Restart()
+	return primary, standby
+}
+
+func TestACommitWhoseWaitIsCancelledDoesntCount(t *testing.T) {
+	t.Parallel()
+	primary, standby := synchronous(t)
+	db := primary.Open()
+	r := postgres.New(db)
+	Must(r.Add(t.Context(), rowOf("r", "01")))
+	standby.Crash()
+
+	ctx, stop := context.WithCancel(t.Context())
+	added := make(chan error, 1)
+	go func() {
+		_, err := r.Add(ctx, rowOf("r", "02"))
+		added <- err
+	}()
+	for cancelled := 0; cancelled == 0; time.Sleep(10 * time.Millisecond) {
+		Check(db.QueryRowContext(t.Context(), "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'").Scan(&cancelled))
+	}
+	time.AfterFunc(time.Second, stop)
+	Equal(t, "whether the add fails", <-added != nil, true)
+}
+
+func TestARoleThatCantSeeTheStandbyIsToldWhatItNeeds(t *testing.T) {
+	t.Parallel()
+	primary, _ := synchronous(t)
+	db := Must(sql.Open("pgx", primary.URL()+"&user=product"))
+	defer db.Close()
+	_, err := postgres.New(db).Add(t.Context(), rowOf("r", "01"))
+	Equal(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "GRANT pg_read_all_stats"), true)
+	Must(primary.Open().ExecContext(t.Context(), "GRANT pg_read_all_stats TO product"))
+	Must(postgres.New(db).Add(t.Context(), rowOf("r", "01")))
+}
+
+// redirected opens a pool whose connections go wherever dial says.
+func redirected(t *testing.T, server *pgtest.Server, dial func(ctx context.Context) (*pgtest.Server, error)) *postgres.Registry {
+	config := Must(pgx.ParseConfig(server.URL()))
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		to, err := dial(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return new(net.Dialer).DialContext(ctx, network, strings.Replace(address, server.Host(), to.Host(), 1))
+	}
+	db := stdlib.OpenDB(*config)
+	t.Cleanup(func() { _ = db.Close() })
+	return postgres.New(db)
+}
+
+func TestAConnectionToAStandbyIsGivenUp(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t)
+	generationOf(t, postgres.New(primary.Open()))
+	var named atomic.Pointer[pgtest.Server]
+	named.Store(primary.Standby())
+	r := redirected(t, primary, func(context.Context) (*pgtest.Server, error) { return named.Load(), nil })
+	_, err := r.Add(t.Context(), rowOf("r", "01"))
+	Equal(t, "whether an add fails on the standby", err != nil, true)
+	named.Store(primary)
+	Must(r.Add(t.Context(), rowOf("r", "01")))
+}
+
+func TestAConnectionThatTakesLongerThanACallIsMadeForTheNext(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t)
+	generationOf(t, postgres.New(primary.Open()))
+	const call = time.Second
+	r := redirected(t, primary, func(ctx context.Context) (*pgtest.Server, error) { return primary, wait.For(ctx, call+call/2) }) // as behind a dead first host
+	err := errors.New("none was made")
+	for try := 0; try < 20 && err != nil; try++ {
+		ctx, cancel := context.WithTimeout(t.Context(), call)
+		_, err = r.Add(ctx, rowOf("r", "01"))
+		cancel()
+	}
+	Equal(t, "the last call's error", err, nil)
+}
+
+func TestFilesThatArePutBackBeginANewGeneration(t *testing.T) {
+	OpenBug(t, "registry-on-files-that-are-put-back-keeps-its-generation")
+	server := pgtest.Start(t)
+	before := generationOf(t, postgres.New(server.Open()))
+	server.Crash()
+	putBack := server.Snapshot()
+	server.Restart()
+	Must(postgres.New(server.Open()).Add(t.Context(), rowOf("r", "01")))
+	server.Crash()
+	putBack()
+	server.Restart()
+	r := postgres.New(server.Open())
+	Equal(t, "the rows that are left", idsOf(t, r, "r"), "")
+	Equal(t, "whether the generation is the same", generationOf(t, r) == before, false)
 }

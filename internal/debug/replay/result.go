@@ -52,11 +52,12 @@ func (x Result) Verdict() Verdict {
 
 // onItsKeys is Verdict for a caller that judges the record, and takes the keys which that lists for all that it had to.
 func (x Result) onItsKeys() Verdict {
-	switch {
-	case x.Status == Unsure:
+	switch x.Status {
+	case Unsure:
 		return Unknown
-	case x.Status == Rejected:
+	case Rejected:
 		return Wrong
+	case Sure:
 	}
 	for i := range x.After {
 		if x.departsIn(i) {

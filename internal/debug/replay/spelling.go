@@ -41,7 +41,7 @@ func (r *Replayer) runInAnySpelling(asked Result) (Result, error) {
 		if isOwn && (err != nil || floats.Status != Rejected) { // a writer may print as floats what its reducer takes as whole numbers
 			plain, err = floats, nil
 		} else if !isOwn && (err != nil || departsFrom(floats, plain)) {
-			return asked.failed(Unsure), nil
+			plain, err = asked.failed(Unsure), nil
 		}
 	}
 	if isCommand := plain.said.ordered; err != nil || isOwn && plain.onItsKeys() == Right || !isOwn && isCommand {

@@ -42,7 +42,7 @@ func (s *Server) caseFile(r *http.Request) (answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	hasMovedOn := func(v *render.Verdict) bool { return !of.IsZero() && !(v.HasCase() && of.Is(splitOfCase(v))) }
+	hasMovedOn := func(v *render.Verdict) bool { return !of.IsZero() && (!v.HasCase() || !of.Is(splitOfCase(v))) }
 	var v *render.Verdict
 	var content []byte
 	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) (err error) {

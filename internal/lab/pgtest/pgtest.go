@@ -27,7 +27,7 @@ type Server struct {
 	running  *exec.Cmd
 }
 
-// Start skips the test if PostgreSQL isn't installed.
+// Start needs PostgreSQL to be installed.
 func Start(t *testing.T) *Server {
 	s := prepare(t)
 	s.run("initdb", "--no-sync", "--auth=trust", "--username=postgres", s.data())
@@ -41,7 +41,7 @@ func prepare(t *testing.T) *Server {
 		found = append(found, expect.Must(filepath.EvalSymlinks(path)))
 	}
 	if len(found) == 0 {
-		t.Skip("PostgreSQL's initdb isn't installed")
+		expect.Lacks(t, "PostgreSQL's initdb")
 	}
 	s := &Server{t: t, programs: filepath.Dir(found[len(found)-1]), dir: expect.Must(os.MkdirTemp("/tmp", "pg"))} // a socket's path must be short
 	if os.Geteuid() == 0 {
@@ -64,6 +64,12 @@ func (s *Server) Standby() *Server {
 	standby.Restart()
 	return standby
 }
+
+// Promote makes a standby a primary.
+func (s *Server) Promote() { expect.Must(s.Open().Exec("SELECT pg_promote()")) }
+
+// Host is the folder of its socket.
+func (s *Server) Host() string { return s.dir }
 
 func (s *Server) data() string { return filepath.Join(s.dir, "data") }
 
@@ -93,7 +99,11 @@ func (s *Server) Open() *sql.DB {
 func (s *Server) Restart() {
 	s.running = s.command("postgres", "-D", s.data(), "-k", s.dir, "-c", "listen_addresses=", "-c", "shared_buffers=16MB")
 	expect.Check(s.running.Start())
-	db := s.Open()
+	s.await(s.URL())
+}
+
+func (s *Server) await(url string) {
+	db := expect.Must(sql.Open("pgx", url))
 	defer db.Close()
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		if err := db.Ping(); err == nil {
@@ -127,5 +137,36 @@ func (s *Server) signal(signal syscall.Signal) {
 	children, _ := exec.Command("pgrep", "-P", strconv.Itoa(s.running.Process.Pid)).Output() // it fails if there are none
 	for child := range strings.FieldsSeq(string(children)) {
 		_ = syscall.Kill(expect.Must(strconv.Atoi(child)), signal) // it may have ended
+	}
+}
+
+// Pooler starts a PgBouncer that gives each transaction the same one session, and returns its URL.
+func (s *Server) Pooler() string {
+	program, err := exec.LookPath("pgbouncer")
+	if err != nil {
+		program = "/usr/sbin/pgbouncer" // where Debian has it
+	}
+	if _, err := os.Stat(program); err != nil {
+		expect.Lacks(s.t, "PgBouncer")
+	}
+	config := filepath.Join(s.dir, "pooler.ini")
+	expect.Check(os.WriteFile(config, []byte("[databases]\npostgres = user=postgres host="+s.dir+
+		"\n[pgbouncer]\nauth_type = any\npool_mode = transaction\ndefault_pool_size = 1\nlisten_port = 6432\nunix_socket_dir = "+s.dir+"\n"), 0o644))
+	cmd := exec.CommandContext(s.t.Context(), program, config)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: s.owner}
+	expect.Check(cmd.Start())
+	s.t.Cleanup(func() { _ = cmd.Wait() }) // it has been killed
+	url := s.URL() + "&port=6432"
+	s.await(url)
+	return url
+}
+
+// Snapshot copies the files of a server that isn't running, as a volume's snapshot does.
+func (s *Server) Snapshot() (putBack func()) {
+	kept := s.data() + ".kept"
+	expect.Check(exec.Command("cp", "-a", s.data(), kept).Run())
+	return func() {
+		expect.Check(os.RemoveAll(s.data()))
+		expect.Check(os.Rename(kept, s.data()))
 	}
 }

@@ -134,6 +134,7 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 		return errors.Join(err, acks.close())
 	}
 	defer in.tally.Close()
+	in.rec = f.rec
 	defer in.watch()()
 	if f.host != nil {
 		hook.SetRelay(f.rec, pump.Relay{AskForCheck: acks.askForCheck})
@@ -160,7 +161,9 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 		return cmp.Or(err, context.Cause(refused), reading.Err())
 	}
 	defer f.held.discard()
-	err = untilStopped(f.run)
+	if err = untilStopped(f.run); err == nil {
+		hook.NoteInputRead(f.rec)
+	}
 	if f.parted.Load() {
 		var stop func()
 		ctx, stop = whileHostWaits(ctx, w.Replies)
@@ -184,7 +187,7 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 	if f.live {
 		err = cmp.Or(err, f.endLive(saving))
 	}
-	if f.host != nil && !f.parted.Load() && (!f.ended.Load() || in.tally.Short()) {
+	if f.host != nil && !f.parted.Load() && (!f.ended.Load() || in.tally.Short()) || hook.HoldsUpInput(f.rec) {
 		hook.Bereave(f.rec)
 	}
 	stopErr := unreported(f.rec.Stop(saving))

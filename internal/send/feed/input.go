@@ -16,7 +16,9 @@ import (
 
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/spool"
+	"example.com/splitpoint/recorder"
 )
 
 // A writer that a full pipe has held up needs a moment to fill it again. So after
@@ -34,13 +36,14 @@ const (
 type input struct {
 	*lines.Reader
 	source  io.Reader
-	file    *os.File        // nil if the source is none
-	watched syscall.RawConn // a copy of that, or nil if it isn't watched
-	tally   *spool.Tally    // nil unless its writer keeps one
-	size    int             // of the last read
-	carry   int             // of the reads just before, which had no room for more
-	alone   bool            // that wasn't the rest of a large write
-	marked  bool            // that ended in its only empty line
+	file    *os.File           // nil if the source is none
+	watched syscall.RawConn    // a copy of that, or nil if it isn't watched
+	tally   *spool.Tally       // nil unless its writer keeps one
+	rec     *recorder.Recorder // that its lines go to, once that is open
+	size    int                // of the last read
+	carry   int                // of the reads just before, which had no room for more
+	alone   bool               // that wasn't the rest of a large write
+	marked  bool               // that ended in its only empty line
 
 	mu      sync.Mutex
 	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
@@ -80,6 +83,9 @@ func (in *input) Read(b []byte) (_ int, err error) {
 		in.prompt = true
 	}
 	in.mu.Unlock()
+	if in.rec != nil && hook.HoldsUpInput(in.rec) && !in.readable(0) {
+		hook.NoteInputRead(in.rec)
+	}
 	in.await()
 	in.mu.Lock()
 	in.waiting, in.fed = false, time.Now()

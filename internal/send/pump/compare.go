@@ -39,12 +39,13 @@ func (r *reader) comparison(w *writer) (c comparison) {
 		if content := r.decode(w, pos, &e); content != nil {
 			c.From, c.Filling, c.Digests = pos-history.Pos(n), pos > w.progress.Pos, append(c.Digests, protocol.DigestOf(content))
 			c.tags, c.ends, size = append(c.tags, e.tag), append(c.ends, e.end), size+len(content)
-			if r.record.HasFloats() {
-				c.plain[n] = protocol.DigestOf(r.record.WithoutFloats().AppendContent(nil))
+			plain := r.record.WithoutFloats()
+			if plain != &r.record {
+				c.plain[n] = protocol.DigestOf(plain.AppendContent(nil))
 			}
-			if rounded := r.record.Rounded().AppendContent(nil); !bytes.Equal(rounded, content) {
+			if rounded := plain.Rounded().AppendContent(nil); !bytes.Equal(rounded, content) {
 				c.Rounded[n] = protocol.DigestOf(rounded)
-				if short := r.record.Respelt(canon.Short.Round).AppendContent(nil); !bytes.Equal(short, content) {
+				if short := plain.Respelt(canon.Short.Round).AppendContent(nil); !bytes.Equal(short, content) {
 					c.Short[n] = protocol.DigestOf(short)
 				}
 			}

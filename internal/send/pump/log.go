@@ -198,6 +198,7 @@ func (l *Log) Append(r *history.Record, tag uint64, flags byte) error {
 	flaw := checkShape(r, len(*buffer))
 	err := l.accept(*buffer, r.Kind, r.Pos, flaw)
 	for l.recorder.options.WaitWhenFull && errors.Is(err, ErrSpoolFull) {
+		l.recorder.holdUpInput()
 		freed := l.recorder.roomFreed()
 		if err = l.accept(*buffer, r.Kind, r.Pos, flaw); errors.Is(err, ErrSpoolFull) {
 			select {

@@ -24,6 +24,19 @@ func (r *Recorder) Bereave() {
 	r.spool.MarkPartial()
 }
 
+// holdUpInput is for a wait for room. A live writer's lines then wait in its pipe, and no tally says whether they open a run.
+func (r *Recorder) holdUpInput() {
+	if r.options.Input == Live && r.tally == nil {
+		r.spool.SetBehind(true)
+	}
+}
+
+// NoteInputRead says that no line waits any more.
+func (r *Recorder) NoteInputRead() { r.spool.SetBehind(false) }
+
+// HoldsUpInput reports whether some may, since a wait for room.
+func (r *Recorder) HoldsUpInput() bool { return r.spool.Behind() }
+
 // Tally returns that of Options.Tally, or nil. The caller closes it.
 func (r *Recorder) Tally() *spool.Tally { return r.tally }
 

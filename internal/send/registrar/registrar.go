@@ -3,10 +3,13 @@ package registrar
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -25,17 +28,20 @@ const (
 // Errors that the host is told of.
 var (
 	ErrUnregistered    = errors.New("the run is neither in the registry nor saved on the nodes")
+	ErrRegistryFails   = errors.New("the registry can't be read, so loads wait for the nodes, and a silent server bears on all rooms")
 	ErrOtherGeneration = errors.New("the registry isn't the one that this recorder began with, and is of no use to it until it is restarted")
 )
 
 // Registrar is safe for concurrent use.
 type Registrar struct {
-	ctx      context.Context // its life
-	registry Registry
-	link     *uplink.Link
-	warn     func(error)
-	id       atomic.Uint64 // a protocol.RegistryID, once a generation has been met
-	warned   atomic.Bool
+	ctx       context.Context // its life
+	registry  Registry
+	link      *uplink.Link
+	cluster   uint64 // the hash of its name
+	warn      func(error)
+	isFailing atomic.Bool   // the host has been told so
+	id        atomic.Uint64 // a protocol.RegistryID, once a generation has been met
+	warned    atomic.Bool
 	// nodesLostAt is when a row was last quicker than the nodes in spite of their head start, unless they have won since.
 	nodesLostAt atomic.Pointer[time.Time]
 
@@ -48,7 +54,7 @@ type Registrar struct {
 // New returns a registrar that lives as long as the context.
 func New(ctx context.Context, registry Registry, link *uplink.Link, warn func(error)) *Registrar {
 	link.ExpectPromise()
-	return &Registrar{ctx: ctx, registry: registry, link: link, warn: warn, news: make(chan struct{}, 1)}
+	return &Registrar{ctx: ctx, registry: registry, link: link, cluster: xxh3.HashString(link.ClusterID()), warn: warn, news: make(chan struct{}, 1)}
 }
 
 // Run learns the generation, answers the nodes and removes rows, for the rest of its life.
@@ -98,13 +104,16 @@ func (r *Registrar) meet(generation string) error {
 }
 
 func (r *Registrar) list(ctx context.Context, room string) ([]Row, error) {
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	call, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	generation, rows, err := r.registry.List(ctx, room)
+	generation, rows, err := r.registry.List(call, room)
+	if ctx.Err() == nil && !r.isFailing.Swap(err != nil) && err != nil {
+		r.warn(fmt.Errorf("%w: %w", ErrRegistryFails, err))
+	}
 	if err != nil {
 		return nil, err
 	}
-	return rows, r.meet(generation)
+	return slices.DeleteFunc(rows, func(row Row) bool { return isOfOtherCluster(row, r.cluster) }), r.meet(generation)
 }
 
 // read is list for a node. A row that it can't read may be any run, so then it fails.

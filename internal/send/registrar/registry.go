@@ -25,7 +25,7 @@ type (
 	Row struct{ Room, ID, Replica, Server string }
 )
 
-// rowID is what a Row.ID holds, in hexadecimal.
+// rowID is what a Row.ID holds, in hexadecimal. The hash of its cluster's name follows, which v0.6 neither wrote nor reads.
 type rowID struct {
 	Version           uint8
 	Session           protocol.Session
@@ -34,9 +34,17 @@ type rowID struct {
 
 const rowVersion = 1
 
-func encode(row protocol.Row) Row {
+func encode(row protocol.Row, cluster uint64) Row {
 	id, _ := binary.Append(nil, binary.BigEndian, rowID{rowVersion, row.Recorder.Session, row.Spool, row.Tag, row.Epoch}) // its size is fixed
-	return Row{Room: row.Log.Room, ID: hex.EncodeToString(id), Replica: row.Log.Replica, Server: row.Recorder.Name}
+	return Row{Room: row.Log.Room, ID: hex.EncodeToString(id) + clusterMark(cluster), Replica: row.Log.Replica, Server: row.Recorder.Name}
+}
+
+func clusterMark(cluster uint64) string { return fmt.Sprintf("%016x", cluster) }
+
+// isOfOtherCluster reports whether a row names one. Several may share a database.
+func isOfOtherCluster(row Row, cluster uint64) bool {
+	unmarked := hex.EncodedLen(binary.Size(rowID{}))
+	return len(row.ID) == unmarked+len(clusterMark(cluster)) && row.ID[unmarked:] != clusterMark(cluster)
 }
 
 func decode(row Row) (protocol.Row, error) {

@@ -20,6 +20,19 @@ func (s *Spool) MarkPartial() {
 	}
 }
 
+// SetBehind says whether lines that the spool had no room for may be waiting, unread. If its owner is killed meanwhile, it is such a one.
+func (s *Spool) SetBehind(is bool) {
+	if s.behind.Swap(is) == is {
+		return
+	}
+	if s.segment.whole[partialAt] = 0; is || s.partial.Load() {
+		s.segment.whole[partialAt] = 1
+	}
+}
+
+// Behind returns what SetBehind was last given.
+func (s *Spool) Behind() bool { return s.behind.Load() }
+
 // Partial reports whether it is. Sending it then doesn't answer for its owner.
 func (s *Spool) Partial() bool { return s.partial.Load() }
 

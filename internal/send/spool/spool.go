@@ -119,6 +119,7 @@ type Spool struct {
 	// damaged says that an orphan has entries that no Leftover shows.
 	damaged  bool
 	partial  atomic.Bool // see MarkPartial
+	behind   atomic.Bool // see SetBehind
 	trouble  atomic.Pointer[error]
 	unsynced atomic.Pointer[error] // see keepSynced
 

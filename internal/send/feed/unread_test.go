@@ -1,0 +1,51 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/send/spool"
+	"example.com/splitpoint/internal/send/uplink"
+	"example.com/splitpoint/recorder"
+)
+
+// outOfReach is a node that answers nothing.
+type outOfReach struct{}
+
+func (outOfReach) Close() error { return nil }
+
+func (outOfReach) Call(context.Context, wire.Method, []byte) ([]byte, error) {
+	return nil, errors.New("out of reach")
+}
+
+func TestASpoolThatLeftLinesInThePipeAnswersForNobody(t *testing.T) {
+	for lines, isPartial := range map[int]bool{2000: false, 40_000: true} {
+		reading, writing, err := os.Pipe()
+		Check(err)
+		ctx, stop := context.WithCancelCause(t.Context())
+		dir, ended := t.TempDir(), make(chan error)
+		go func() {
+			w := Writer{Lines: reading, Replies: io.Discard, OnError: func(error) {}, OnWarning: func(error) {}, OnNote: func(string) {}}
+			ended <- Run(ctx, uplink.Single("cluster", outOfReach{}), recorder.Options{Spool: dir, SpoolBytes: 1 << 20, WaitWhenFull: true}, w)
+		}()
+		text, taken := likes(1, lines), 0
+		for hasStalled := false; !hasStalled; { // once it has taken more than the spool holds, only a full one stalls it for long
+			Check(writing.SetWriteDeadline(time.Now().Add(time.Second)))
+			n, err := io.WriteString(writing, text[taken:])
+			taken += n
+			hasStalled = err == nil || n == 0 && taken > 1<<20
+		}
+		stop(ErrDestinationFailed)
+		<-ended
+		orphan := Must(spool.Adopt(dir, "cluster"))[0]
+		Equal(t, "whether it may lack a run", orphan.Partial(), isPartial)
+		Check(orphan.Close())
+		Check(writing.Close())
+	}
+}

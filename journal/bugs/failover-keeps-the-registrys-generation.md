@@ -1,0 +1,13 @@
+# A failover kept the registry's generation
+
+**Found by** a model that listed the manual's limits (B32).
+
+**How it showed.** After a promotion of a lagging standby, or a `TRUNCATE`, rows were gone and the generation was the same. Only a manual step stood before a false `agree`.
+
+**Fix.** The generation has the database's timeline and the table's file too. Both are left out while they are the first, so recorders of v0.6 and later ones share a generation on a database that has never failed over.
+
+The server's start time would also catch [files that are put back](registry-on-files-that-are-put-back-keeps-its-generation.md), but then every restart would cost the fleet its registry.
+
+**Cost.** A promoted server can't show that it was the synchronous standby. So now every failover leaves running recorders without the registry until they are restarted, since a promise holds for a session's life. Letting a recorder promise anew would end that.
+
+**Tests.** `TestAPromotionBeginsANewGeneration` and `TestTheGenerationChangesWheneverRowsMayBeLost` in `registry/postgres`.
