@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -114,5 +115,29 @@ func TestWhatRestsOnRecordsThatNoNodeHasIsMissingAsChain(t *testing.T) {
 		lost := source.Missing{Range: source.Range{Replica: "a", From: 1, To: history.DefaultInterval}, Reason: source.Chain}
 		Equal(t, "missing", Must(r.reader.Head(r.soon(), "r")).Logs[0].Missing, []source.Missing{lost})
 		r.expectRead(1025, 1100)
+	})
+}
+
+func TestOpenBugRecordsOutliveTheLossOfEveryCopyOfAnEarlierBlock(t *testing.T) {
+	OpenBug(t, "a-lost-short-record-takes-later-ones")
+	withCluster(t, 3, func(r *rig) {
+		r.retain(24 * time.Hour)
+		rec := r.server("recorder", r.TempDir())
+		first := map[string]int64{}
+		for _, to := range []int{10, 20} {
+			r.save(rec, "r", to-9, to, "x")
+			r.awaitWhole()
+			r.shelveAll()
+			for name, h := range r.hosts {
+				first[name] = cmp.Or(first[name], h.node.Store().Stats().BlockBytes)
+			}
+		}
+		for name, h := range r.hosts {
+			file := Must(h.fs.OpenReadWrite("data/blocks/"+Must(h.fs.List("data/blocks"))[0], ""))
+			Must(file.WriteAt(make([]byte, first[name]), 0))
+			Check(file.Close())
+			Must(h.node.Store().Scrub(r.soon(), 0))
+		}
+		r.expectRead(11, 20)
 	})
 }

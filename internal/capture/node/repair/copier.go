@@ -168,13 +168,13 @@ func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.Cop
 	if err != nil {
 		return nil, 0, err
 	}
-	blocks, now := make([]store.Block, len(reply.Blocks)), c.store.Now()
+	blocks = make([]store.Block, len(reply.Blocks))
 	for i, b := range reply.Blocks {
 		opened, err := block.Open(b.Block)
 		if err != nil {
 			return nil, 0, err
 		}
-		blocks[i] = store.Block{Data: b.Block, Arrived: now.Add(-b.Age), Opened: opened}
+		blocks[i] = store.Block{Data: b.Block, Arrived: c.store.ArrivedAgo(b.Age), Opened: opened}
 		c.bytes.Add(uint64(len(b.Block)))
 	}
 	return blocks, int(reply.Answered), nil

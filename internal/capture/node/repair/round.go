@@ -222,7 +222,7 @@ func (f *follower) showWear(ctx context.Context) error {
 		}
 		f.hasRoll.Store(true)
 	}
-	asked := f.store.Now()
+	asked := f.store.Steady()
 	word, err := f.wear.Exchange(ctx, f.peer)
 	if err == nil {
 		f.standing.HeardFrom(f.peer.Name(), asked, word)
