@@ -7,6 +7,13 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
+// stopUnnoticed keeps a node down for a time that its wall clock doesn't show, so that it lags the others in expiry.
+func (r *rig) stopUnnoticed(name string, stop time.Duration) {
+	r.kill(name)
+	time.Sleep(stop)
+	r.hosts[name].leap.Add(-int64(stop))
+}
+
 // recordAndShelve leaves ten records in every node's blocks.
 func (r *rig) recordAndShelve() {
 	r.record("r", 1, 10, "x")
@@ -19,13 +26,15 @@ func TestAStopCountsTowardsRetentionOnceAPeerHasRunThroughIt(t *testing.T) {
 	for stop, heldAfter := range map[time.Duration]int{retention / 2: 10, 2 * retention: 0} {
 		withCluster(t, 3, func(r *rig) {
 			r.recordAndShelve()
+			r.record("in the log", 1, 10, "x")
+			r.awaitWhole()
 			r.kill("n2")
 			time.Sleep(stop)
 			r.start("n2")
 			r.awaitReady("n2")
 			r.record("new", 1, 10, "x")
 			time.Sleep(20 * time.Second)
-			Equal(t, "held after the stop", r.holds("n2", "r"), heldAfter)
+			Equal(t, "held after the stop", [2]int{r.holds("n2", "r"), r.holds("n2", "in the log")}, [2]int{heldAfter, heldAfter})
 			time.Sleep(retention - time.Minute)
 			Equal(t, "old and new records, as the new ones' retention ends", [2]int{r.holds("n2", "r"), r.holds("n2", "new")}, [2]int{0, 10})
 		})

@@ -15,8 +15,7 @@ func TestTheEdgeOfRetentionGoesBackWhenANodeReturns(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.record("r", 1, 10, "x")
 		r.awaitWhole()
-		r.kill("n2")
-		time.Sleep(retention * 14 / 10)
+		r.stopUnnoticed("n2", retention*14/10)
 		all := []source.Range{{Replica: "a", From: 1, To: 10}}
 		_, err := r.reader.Read(r.soon(), "r", all)
 		lacked, isMissing := errors.AsType[*source.MissingError](err)

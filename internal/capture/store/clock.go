@@ -46,6 +46,10 @@ func (s *Store) Steady() time.Time { return s.clock.steady.Add(s.clock.uptime())
 // It does nothing once the store has been given records, which would then expire early.
 func (s *Store) CountStop(longer time.Duration) {
 	c := &s.clock
+	if c.isPinned.Load() || int64(longer) <= c.skipped.Load() {
+		return
+	}
+	_ = s.Flush(s.calls.closing) // so that what was replayed is dated before the stop. If that fails, it only stays longer.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.isPinned.Load() {
