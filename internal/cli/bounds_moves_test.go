@@ -165,7 +165,7 @@ func TestANamedReplicasSplitLastsOnItsHeir(t *testing.T) {
 	for name, room := range map[string]string{
 		"a restart and a move with no from":       peers + "b: x1 x2! y1 load=b:3 \n b2: at=90 load=b:4 x3",
 		"a rollback and a move with no from":      peers + "b: x1 x2! y1 z1 load=b:3 \n b2: at=90 load=b:5 x3",
-		"a third replica held the same state":     "a: x1-2 y1 x3@100 members=a,aa,b2 \n aa: x1 x2! y1 load=a:3 x3@100 \n b: x1 x2! y1 \n b2: at=90 load=b:3 x3",
+		"a third replica held the same state":     "a: x1-2 y1 x3@100 members=a,aa,b2 \n aa: x1 x2! y1 load=a:3 x3@100 \n b: x1 x2! y1 \n b2: at=90 from=b:3 x3",
 		"the peer loaded the heir, and went back": "b: x1 x2! y1 \n b2: from=b:3 x3@100 \n a: x1-2 y1 from=b2:1 from=a:3 x3@100 members=a,b2",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -175,7 +175,10 @@ func TestANamedReplicasSplitLastsOnItsHeir(t *testing.T) {
 				bisect r a b --since T50 => 3 earlier`)
 		})
 	}
-	newShell(t, newCounters("a: x1-2 y1 x3 members=a,b2,c \n c: x1-2 y1 x3 \n b: x1-2 load=a:3! \n b2: load=b:3 x3")).expect("bisect r a b => 1 healed +no")
+	// With no `from`, the heir may be the third replica's, and the spoiled load a merge.
+	newShell(t, newCounters("a: x1-2 y1 x3@100 members=a,aa,b2 \n aa: x1 x2! y1 load=a:3 x3@100 \n b: x1 x2! y1 \n b2: at=90 load=b:3 x3")).expect("bisect r a b => 1 healed +unknown")
+	newShell(t, newCounters("a: x1-2 y1 x3 members=a,b2,c \n c: x1-2 y1 x3 \n b: x1-2 load=a:3! \n b2: load=b:3 x3")).expect("bisect r a b => 3 perhaps replicas a and b drifted")
+	newShell(t, newCounters("a: x1-2 y1 x3 members=a,b2,c \n c: x1-2 y1 x3 \n b: x1-2 from=a:3! \n b2: load=b:3 x3")).expect("bisect r a b => 1 healed +no")
 	newShell(t, newCounters(peers+"b: x1 x2! y1 load=b:3 \n b2: at=90 load=b:4 load=a:3 x3")).expect("bisect r a b => 1 healed +yes")
 }
 

@@ -127,7 +127,7 @@ func TestShowFindsALateParentThatARestartClaims(t *testing.T) {
 }
 
 func TestASpoiledMoveWithNoFromMakesNoSkipOfALateParent(t *testing.T) {
-	newShell(t, newCounters("a: x1 x3 x2 x4-5 \n b: x1 x3 \n c: load=b:2!/x:2 x2 x4-5")).expect("bisect r --json => 1 .culprit.:..id.:null,.kind.:.drift")
+	newShell(t, newCounters("a: x1 x3 x2 x4-5 \n b: x1 x3 \n c: load=b:2!/x:2 x2 x4-5")).expect("bisect r --json => 3 .suspect.:..id.:null,.kind.:.drift")
 }
 
 func TestARestoreThatClaimsALateParentIsNoLastWord(t *testing.T) {

@@ -11,7 +11,7 @@
 
 **Cause.** A vote counted the compared lineages. Four rules vote: on own hashes and opening restores, on loads, on a cold key's first values, and on a guessed source. All four had that mistake, for named replicas and pages alike.
 
-**Fix.** Each now asks `RoomOutvotes` before it convicts. If the question leaves out any retained record, `verdict/claim_votes.go` passes over the whole room as it is saved, under the same head, and that must outvote the same record. Nobody is named if a left-out log has a gap at that place, or is live and hasn't saved it yet. The split is still reported. Equal openings count whether or not they are compared, so the order of names decides nothing.
+**Fix.** Each now asks `RoomOutvotes` before it convicts. If the question leaves out any retained record, `verdict/whole_room.go` passes over the whole room as it is saved, under the same head, and that must outvote the same record. Nobody is named if a left-out log has a gap at that place, or is live and hasn't saved it yet. The split is still reported. Equal openings count whether or not they are compared, so the order of names decides nothing.
 
 | Option | Why not |
 | --- | --- |

@@ -9,6 +9,7 @@
 //	holes*.go,
 //	late_parents*.go  Which of the pass's holes are still open, by package scope's rules. It waits for the events on their way.
 //	sources.go        How far package lineage's links can be trusted: proved, a guess, or perhaps a merge.
+//	untraced.go       Whether a claim rests on the source of a snapshot that no `from` leads to.
 //	restores.go       Whether a snapshot is the state that its source held.
 //	checks.go         What a lineage's checks say, and running_hash.go whether its running hash is that of a state.
 //	preludes.go       What a log with no opening restore began with.

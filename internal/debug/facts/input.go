@@ -41,6 +41,8 @@ type Input struct {
 
 	// LastListed returns what the sweeper's last listing in the book has found.
 	LastListed func() ([]*report.Culprit, []Hole)
+	// WholeRoom returns the facts of all the room's saved records. It is nil if the question leaves none out.
+	WholeRoom func() (*Facts, error)
 	// RoomOutvotes reports whether a record that the compared lineages outvote is outvoted too if all the room's logs are heard.
 	RoomOutvotes func(accused history.Place) bool
 	// GraceEnds returns when a hole will have lasted, if some of its grace is left.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
@@ -27,7 +26,7 @@ func (b *blame) Convicts(found *Finding) (bool, error) {
 		return !b.Unconvicted(found) && (copied == nil || copied.Source.Log == copied.Log), nil
 	case found.Blamed.Replica != l.Life.Begins.Replica: // it may have copied what that load's hash hid
 		return false, nil
-	case l.Life.Guessed && facts.AwaitsSource(l.Life):
+	case l.Life.NamesAnUnreadSource():
 		return false, nil
 	case l.Standing != unopposed:
 		return l.Standing == Outvoted, nil
@@ -140,6 +139,7 @@ func (b *blame) SourceWentOnSound(l *Load) (bool, error) {
 		return false, err
 	}
 	running, unseen := at.State, maps.Clone(l.Changes)
+	failed := false // a check has, so later ones only go on from a state that may have the change
 	through := source.End
 	if !b.Until.IsZero() { // an export has no later records, and must give the same answer
 		through = source.Stop
@@ -154,8 +154,10 @@ func (b *blame) SourceWentOnSound(l *Load) (bool, error) {
 			continue
 		case e.Kind == history.Restore && source.Restored() && e.Extra.From.Pos == 0: // it may stand for events, as a merge does
 			continue
-		case e.Kind != history.Event && !e.Whole() && e.Extra.State == running:
-			return true, nil
+		case e.Kind != history.Event && !e.Whole() && !failed:
+			if failed = e.Extra.State != running; !failed {
+				return true, nil
+			}
 		}
 		running = running.After(e.Record)
 		for _, change := range e.Changes {

@@ -185,3 +185,18 @@ func statedHashesDiffer(a, b *timeline.Entry) bool {
 	}
 	return a.Rounding == b.Rounding && a.Extra.State != b.Extra.State
 }
+
+// HashMayHideAChange reports whether a lineage has stated a hash since some record, and its records don't account for that hash.
+func (f *findings) HashMayHideAChange(since history.Place, e *facts.End) bool {
+	follows := func(at history.Place) bool { return f.LeadsTo(since, at) && e.Life.Through(e.Pos, at) }
+	byAHash := func(change *Finding) bool { return len(change.Keys) == 0 && follows(change.Shown()) }
+	return slices.ContainsFunc(f.Gauges, follows) || slices.ContainsFunc(slices.Concat(f.Hidden, f.Older), byAHash)
+}
+
+// LastOwnHash returns the product's own hash in a lineage's last record. It is empty if that gives none, or can't be read.
+func (f *findings) LastOwnHash(e *facts.End) string {
+	if last, _ := f.Retained(e.Place()); last != nil && last.Extra != nil {
+		return last.Extra.OwnHash
+	}
+	return ""
+}

@@ -7,6 +7,7 @@
 // that missing records may hide, is for package silence.
 //
 //	start*.go                          A log with no opening restore began empty.
+//	untraced.go                        It is the same split whichever source a snapshot had that no `from` leads to.
 //	snapshot.go, sources.go, restart.go,
 //	unlinked.go, unsent.go, claims.go  A restore came from where it seems to, and had the events that its cut claims.
 //	blind.go, votes.go                 The other side didn't make the same change unseen.
@@ -22,6 +23,7 @@
 // A split is only a suspect if it rests on one of these guesses, given with what would settle
 // each in brackets. The refusal is earlier or expired if a start is lacking, and otherwise undecided.
 //
+//   - Any: a snapshot with no `from`, or one that can't be read, came from where it is linked to (from, the source's records).
 //   - Skipped: a log with no opening restore hadn't applied the event before it began (an opening restore).
 //     No restore that applies it is this replica's move (from). A snapshot that claims it had it (except). It
 //     wasn't on its way when a seal cut the log short (a later --since).

@@ -12,16 +12,6 @@ import (
 
 // This file has the gate's premises about a split that shows at a restore, and may belong to the snapshot's source.
 
-// holeAroseInTheLoad is the premise of a skip that only a restore's cut shows: the snapshot wasn't
-// taken past the end of its source's log. The records up to there may show that the source skipped the event.
-func (g *Gate) holeAroseInTheLoad(found *finding.Finding) (*ruling.Doubt, error) {
-	life := g.Extent.At(found.Shown())
-	if found.Kind != judge.Skip || !g.outranItsSource(life) || life.Begins != found.Shown() {
-		return nil, nil
-	}
-	return awaitSource(life), nil
-}
-
 // onlyOwnHashesDiffer is the premise of a drift in unrecorded state: the recorded states were equal where it shows.
 // A restore and its guessed source have different ones, which would part their own hashes anyway.
 func (g *Gate) onlyOwnHashesDiffer(found *finding.Finding) (*ruling.Doubt, error) {
@@ -160,40 +150,6 @@ func (g *Gate) mayBeginAsACopy(at, state history.Place) (bool, error) {
 	}
 	last, err := root.Last()
 	return err == nil && last.Cut.Intersect(had).Size() == 0, err
-}
-
-// noUncapturedStateGaveIt is the premise of a drift between a log's snapshot of unknown source and its later one with no `from`.
-// If another replica passed the second's cut before its log began, that may be its sound state, and the first the wrong one.
-func (g *Gate) noUncapturedStateGaveIt(found *finding.Finding) (*ruling.Doubt, error) {
-	if found.Load == nil || found.Load.Life.Source == nil {
-		return nil, nil
-	}
-	life := found.Load.Life
-	if root := life.Root(); root.Log != life.Log || !root.Restored() {
-		return nil, nil
-	}
-	if named, err := g.NamesSource(life); named || err != nil {
-		return nil, err
-	}
-	loaded, err := life.First()
-	if err != nil {
-		return nil, err
-	}
-	for _, other := range g.Extent.Lives {
-		unnamed := other.Source == nil || other.Inferred
-		opensLate := other.Base == 1 && other.Restored() && unnamed
-		if !opensLate || other.Log == life.Log || other.Size < life.Size {
-			continue
-		}
-		opening, err := other.First()
-		if err != nil {
-			return nil, err
-		} else if opening.Cut.Contains(loaded.Cut) {
-			return ruling.Earlier("the snapshot at position %d of replica %q may be one that %q took before its log began: `from` on that restore settles it",
-				life.Base, life.Begins.Replica, other.Begins.Replica), nil
-		}
-	}
-	return nil, nil
 }
 
 // sourceHashWasSound is the premise of a drift with no key, at a snapshot of a log that opens blind: its running hash was of a real state.

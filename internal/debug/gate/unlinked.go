@@ -32,34 +32,6 @@ func (g *Gate) beganOutsideTheLogs(found *finding.Finding) (*ruling.Doubt, error
 	return nil, nil
 }
 
-// sourcesHaveCome is the premise of two snapshots that start unequal: neither was taken past the end of its source's log.
-// The records up to there may hold the event by which they differ.
-func (g *Gate) sourcesHaveCome(found *finding.Finding) (*ruling.Doubt, error) {
-	if found.Kind != judge.UnequalStart {
-		return nil, nil
-	}
-	for _, at := range found.At {
-		if life := g.Extent.At(at); g.outranItsSource(life) {
-			return awaitSource(life), nil
-		}
-	}
-	return nil, nil
-}
-
-// outranItsSource reports whether a life's snapshot was taken past the end of another replica's log.
-func (g *Gate) outranItsSource(life *lineage.Life) bool {
-	if !facts.AwaitsSource(life) {
-		return false
-	}
-	log, err := g.Extent.Log(life.Awaits.Replica)
-	return err == nil && log.End < life.Awaits.Pos
-}
-
-func awaitSource(life *lineage.Life) *ruling.Doubt {
-	return ruling.Undecided("the snapshot of replica %q was taken at position %d of %q: that log's records up to there settle it",
-		life.Begins.Replica, life.Awaits.Pos, life.Awaits.Replica)
-}
-
 // assumedNoGuessedValue is the premise of a cascade that seems to stop short: the replica held the key that its record leaves out.
 // A value from before a snapshot whose source is a guess doesn't show that.
 func (g *Gate) assumedNoGuessedValue(found *finding.Finding) (*ruling.Doubt, error) {

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/ruling"
@@ -23,13 +22,4 @@ func (g *Gate) noSourceIsOnItsWay(found *finding.Finding) (*ruling.Doubt, error)
 	}
 	return ruling.Undecided("the snapshot at position %d of replica %q may come from %q, whose log has yet to reach its cut: those records settle it",
 		life.Base, life.Begins.Replica, behind[0].Replica), nil
-}
-
-// namedSourceHasCome is the premise of a drift from a guessed source: the restore names no other, whose records can't be read.
-// Those may show that it never had some event which its cut claims, or how it came to differ.
-func (g *Gate) namedSourceHasCome(found *finding.Finding) (*ruling.Doubt, error) {
-	if guessed := g.GuessUnder(found); facts.AwaitsSource(guessed) {
-		return awaitSource(guessed), nil
-	}
-	return nil, nil
 }

@@ -23,9 +23,13 @@ func (r *lister) provesDifference(found *finding.Finding) bool {
 	if found.Rounded || r.Damage.SeemsHealed(found) {
 		return false
 	}
-	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && r.Healer.Healing(found) == report.Unhealed {
-		// It was judged on its own records, which may have expired since.
-		if doubt, err := r.doubtListing(found); doubt == nil && err == nil {
+	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 {
+		if r.Healer.Healing(found) == report.Unhealed { // it was judged on its own records, which may have expired since
+			if doubt, err := r.doubtListing(found); doubt == nil && err == nil {
+				return true
+			}
+		}
+		if r.Healer.LastsAsASuspect(found) {
 			return true
 		}
 	}
@@ -50,7 +54,8 @@ func (r *lister) endApart(x, y *facts.End, keys []string) bool {
 	} else if lacksPreludeOf(x, y) || lacksPreludeOf(y, x) {
 		return false
 	}
-	if slices.ContainsFunc(keys, func(key string) bool { return r.lastValuesDiffer(x, y, key) }) {
+	endAlike := r.LastOwnHash(x) != "" && r.LastOwnHash(x) == r.LastOwnHash(y) // so one has changed since its record of the key
+	if !endAlike && slices.ContainsFunc(keys, func(key string) bool { return r.lastValuesDiffer(x, y, key) }) {
 		return true
 	}
 	what, err := r.LastDifference(x, y)
@@ -76,7 +81,7 @@ func (r *lister) settledValue(key string, e, other *facts.End) (hash uint64, _ *
 		return 0, nil
 	}
 	left, err := r.Extent.Left(key, e.Place())
-	if err != nil || !left.Known || r.hashMayHideAChange(left.At, e) {
+	if err != nil || !left.Known || r.HashMayHideAChange(left.At, e) {
 		return 0, nil
 	}
 	last, err := r.Retained(left.At)
@@ -84,13 +89,6 @@ func (r *lister) settledValue(key string, e, other *facts.End) (hash uint64, _ *
 		return 0, nil
 	}
 	return left.Hash, last
-}
-
-// hashMayHideAChange reports whether a lineage has stated a hash since some record, and its records don't account for that hash.
-func (r *lister) hashMayHideAChange(since history.Place, e *facts.End) bool {
-	follows := func(at history.Place) bool { return r.LeadsTo(since, at) && e.Life.Through(e.Pos, at) }
-	byAHash := func(change *finding.Finding) bool { return len(change.Keys) == 0 && follows(change.Shown()) }
-	return slices.ContainsFunc(r.Gauges, follows) || slices.ContainsFunc(slices.Concat(r.Hidden, r.Older), byAHash)
 }
 
 // lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes that still count.

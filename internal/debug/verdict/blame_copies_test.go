@@ -1,15 +1,16 @@
 package verdict_test
 
 import (
-	"maps"
 	"testing"
 
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func TestALoadOfAPeersDriftDoesNotPassForABadRollback(t *testing.T) {
-	for _, whole := range []bool{true, false} {
+	for way := range 4 {
+		whole, named := way&1 != 0, way&2 != 0
 		p, a, b := newPlay()
 		c := p.cast("c")
 		a.whole, b.whole, c.whole = whole, whole, whole
@@ -19,14 +20,17 @@ func TestALoadOfAPeersDriftDoesNotPassForABadRollback(t *testing.T) {
 		ownEvent := c.make("k+1")
 		second := a.make("n+2")
 		b.secretly("n=9")
-		c.state, c.cut = maps.Clone(b.state), maps.Clone(b.cut)
-		c.log("restore", "state")
+		c.restores(b, "", "state", named)
 		c.apply(second, ownEvent)
 		b.apply(second, ownEvent)
 		a.apply(ownEvent)
 		r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
-		if r.Outcome != report.Split || r.Culprit.Replica == "c" {
-			t.Errorf("whole %t: got %s, though c only loaded b's state", whole, gist(r))
+		split := r.Culprit
+		if !named && r.Reason == source.Undecided { // a rollback that went wrong leaves the same records
+			split = r.Suspect
+		}
+		if split == nil || split.Replica == "c" {
+			t.Errorf("whole %t, from %t: got %s, though c only loaded b's state", whole, named, doubts(r))
 		}
 	}
 }

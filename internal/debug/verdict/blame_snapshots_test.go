@@ -12,9 +12,11 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Only a's log holds the event. Replica b got it right, and its log opens later, with no `from`.
+// A snapshot that a newer reducer has made leaves the same records, so the fault is only a suspect.
 func TestAFaultThatOnlyOneLogHoldsIsNoDriftOfALaterLog(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
@@ -51,6 +53,7 @@ func TestAFaultThatOnlyOneLogHoldsIsNoDriftOfALaterLog(t *testing.T) {
 			beginCapture(c)
 		}
 		work(r.IntN(5), others...)
+		showsTheKey := form == "state" || whole || slices.ContainsFunc(b.records, func(line object) bool { return line["payload"] == "n+1" })
 		guilty := []string{fmt.Sprintf("misapplied %s on %s false", wrong.id, a.name)}
 		if third == "wrong alike" {
 			guilty = append(guilty, fmt.Sprintf("misapplied %s on %s false", wrong.id, c.name))
@@ -60,12 +63,18 @@ func TestAFaultThatOnlyOneLogHoldsIsNoDriftOfALaterLog(t *testing.T) {
 			src.SetMembers(room, namesOf(slices.DeleteFunc(p.actors, func(a *actor) bool { return a.records == nil }))...)
 			answer, swept := p.askEveryWay(t, src)
 			page := ask(t, src, verdict.Query{Reducer: p.reducer(), States: []history.Place{a.end(), b.end()}})
-			for way, splits := range map[string][]*report.Culprit{"room": splitsIn(answer), "page": splitsIn(page), "listing": swept.Splits} {
+			listed := swept.Splits
+			if swept.Suspect != nil {
+				listed = append(listed, swept.Suspect.Split)
+			}
+			Equal(t, "the reason", answer.Reason, source.Undecided)
+			for way, splits := range map[string][]*report.Culprit{"room": splitsIn(answer), "page": splitsIn(page), "listing": listed} {
 				var got []string
 				for _, c := range splits {
 					got = append(got, fmt.Sprint(c.Kind, " ", c.ID, " on ", c.Replica, " ", c.Healed == report.Healed))
 				}
-				if len(got) == 0 || slices.ContainsFunc(got, func(split string) bool { return !slices.Contains(guilty, split) }) {
+				mayBeSilent := way == "listing" && !showsTheKey // no record then proves that the replicas differ
+				if len(got) == 0 && !mayBeSilent || slices.ContainsFunc(got, func(split string) bool { return !slices.Contains(guilty, split) }) {
 					t.Errorf("the %s gives %q, want only %q", way, got, guilty)
 				}
 			}
@@ -227,6 +236,6 @@ func TestAGuessedSourceLendsADriftNoKeyOnWhichTheReplicasDiffered(t *testing.T) 
 	src := p.capture()
 	src.SetMembers(room, "a", "b", "c")
 	_, swept := p.askEveryWay(t, src)
-	Equal(t, "the listing", listedGists(swept), "misapplied a:1 on b [k]")
-	Equal(t, "past that split", gist(ask(t, src, verdict.Query{Reducer: p.reducer(), Since: verdict.Bound{Replica: "a", Pos: 2}})), "drift [n] between [0 1]")
+	Equal(t, "the listing", listedGists(swept), "misapplied a:1 on b [k] healing unknown") // c has its k from either side
+	Equal(t, "past that split", doubts(ask(t, src, verdict.Query{Reducer: p.reducer(), Since: verdict.Bound{Replica: "a", Pos: 2}})), "undecided; suspect drift [n] between [0 1] healing unknown")
 }

@@ -37,7 +37,7 @@ func TestALogThatOpensLaterIsNotBlamedForAnothersFault(t *testing.T) {
 	b.log("restore", "state")
 	c.log("restore", "state")
 	run(4, "n+1", b, a, c)
-	p.want(t, "misapplied kim:4 on a [n]")
+	p.wantDoubts(t, "undecided; suspect misapplied kim:4 on a [n]")
 }
 
 // Its source may have drifted just before it gave the snapshot, however many others agree.
@@ -103,7 +103,8 @@ func TestAMergedSnapshotHealsNothing(t *testing.T) {
 		m.records = m.records[:2]
 		m.log("restore", "state")
 		run(2, "likes+1", a, b)
-		p.want(t, "misapplied a:1 on b [likes]")
+		// What b merged may be a's state with a fault of the merge's own.
+		p.want(t, "misapplied a:1 on b [likes]"+map[string]string{"b": " healing unknown"}[merger])
 	}
 }
 
@@ -366,7 +367,7 @@ func TestReplicasThatBeginUnequalConvictNoHealthyOne(t *testing.T) {
 	}
 	c.log("check", "state")
 	run(5, "n+1", a, b, c)
-	p.want(t, "drift [n] between [0 1]")
+	p.wantDoubts(t, "undecided; suspect drift [n] between [0 1]")
 }
 
 func TestASnapshotsOwnHashTellsItsSource(t *testing.T) {
@@ -378,10 +379,12 @@ func TestASnapshotsOwnHashTellsItsSource(t *testing.T) {
 		b.own("%s %d", []string{"right", "wrong"}[i/2], i)
 	}
 	beginCapture(c)
-	c.log("restore", "state")
+	restore := c.log("restore", "state")
 	c.own("wrong 3")
 	run(1, "n+1", c)
 	c.own("wrong 4")
+	p.want(t, "drift [] between [2 3] healing unknown") // it never heals, as it would if c had a's state
+	restore["from"] = object{"replica": "b", "pos": 4}
 	p.want(t, "drift [] between [2 3]")
 }
 
@@ -458,11 +461,12 @@ func TestAHealedFaultWhosePeersRecordHasExpiredHasOneAnswer(t *testing.T) {
 	Equal(t, "swept", answers[1], answers[0])
 }
 
-func TestAFaultBeforeALateLogIsNamed(t *testing.T) {
+// Only the snapshot says what a made of those events, and a newer reducer may have made that.
+func TestAFaultBeforeALateLogIsNoDriftOfThatLog(t *testing.T) {
 	for want, fault := range map[string]func(b *actor, d deed){
-		"misapplied kim:4 on b [k]": func(b *actor, d deed) { b.botch(d, "k+7") },
-		"duplicate kim:4 on b [k]":  func(b *actor, d deed) { b.apply(d, d) },
-		"drift [k] between [0 1]":   func(b *actor, d deed) { b.botch(d, "k+7"); b.actors[0].secretly("k+2") },
+		"undecided; suspect misapplied kim:4 on b [k]": func(b *actor, d deed) { b.botch(d, "k+7") },
+		"duplicate kim:4 on b [k]":                     func(b *actor, d deed) { b.apply(d, d) },
+		"drift [k] between [0 1]":                      func(b *actor, d deed) { b.botch(d, "k+7"); b.actors[0].secretly("k+2") },
 	} {
 		p, a, b := newPlay()
 		run(3, "n+1", b, a)
@@ -471,6 +475,6 @@ func TestAFaultBeforeALateLogIsNamed(t *testing.T) {
 		beginCapture(a)
 		a.log("restore", "state")
 		run(3, "n+1", b, a)
-		p.want(t, want)
+		p.wantDoubts(t, want)
 	}
 }

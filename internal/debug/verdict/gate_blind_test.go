@@ -59,7 +59,7 @@ func TestAListingIsNotHeldAgainstEventsThatOnlyOneHas(t *testing.T) {
 
 func TestARestartOfALateLogMendsNothing(t *testing.T) {
 	for _, c := range []struct{ name, form, resync, want string }{
-		{"by its hash", "hash", "", "duplicate a:1 on a [k] healing unknown"},
+		{"by its hash", "hash", "", "duplicate a:1 on a [k]"},
 		{"listed", "state", "", "duplicate a:1 on a [k]"},
 		{"a listed resync", "state", "k=1", "duplicate a:1 on a [k] healed"},
 	} {
@@ -73,6 +73,8 @@ func TestARestartOfALateLogMendsNothing(t *testing.T) {
 			a.log("restore", c.form)
 			run(5, "n+1", a, b)
 			b.log("check", "hash")
+			p.want(t, "duplicate a:1 on a [k] healing unknown") // nothing traces that snapshot, or says what b's hash holds
+			run(1, "k+1", a, b)
 			p.want(t, c.want)
 		})
 	}
@@ -133,8 +135,8 @@ func TestABadFirstSnapshotIsNamedFromFewReplays(t *testing.T) {
 		unswept := ask(t, src, verdict.Query{Reducer: p.reducer()})
 		p.sweep(t, src)
 		swept := ask(t, src, verdict.Query{Reducer: p.reducer()})
-		Equal(t, "the answer", gist(swept), gist(unswept))
-		Equal(t, "it is misapplied", swept.Culprit.Kind == report.Misapplied, botched)
+		Equal(t, "the answer", doubts(swept), doubts(unswept))
+		Equal(t, "it is misapplied", splitsIn(swept)[0].Kind == report.Misapplied, botched)
 		if swept.Replayed > 5000 {
 			t.Errorf("a swept room took %d replays", swept.Replayed)
 		}
@@ -190,7 +192,7 @@ func TestTwoThatShareAFaultOutvoteNoLoader(t *testing.T) {
 	beginCapture(c)
 	c.log("restore", "state")
 	run(3, "k+1", a, b, c)
-	p.want(t, "misapplied c:1 on a [k]")
+	p.wantDoubts(t, "undecided; suspect misapplied c:1 on a [k]")
 }
 
 // The merge has the parent's effect, so the hash has changed by more than the lost key.
@@ -284,7 +286,7 @@ func TestTwinsOfADifferenceThatHealsAtTheEdgeOfRetention(t *testing.T) {
 	Equal(t, "the records that are kept", kept[0], kept[1])
 }
 
-func TestAResyncOfALateLogThatHadStatedItsHashHeals(t *testing.T) {
+func TestAResyncOfALateLogHealsOnceBothGiveTheKey(t *testing.T) {
 	p, a, b := runningRoom()
 	twice := a.make("k+1")
 	b.apply(twice)
@@ -296,6 +298,8 @@ func TestAResyncOfALateLogThatHadStatedItsHashHeals(t *testing.T) {
 	run(5, "n+1", a, b)
 	p.want(t, "duplicate a:1 on a [k] healing unknown")
 	b.log("check", "hash")
+	p.want(t, "duplicate a:1 on a [k] healing unknown") // nothing says where that snapshot is from
+	run(1, "k+1", a, b)
 	p.want(t, "duplicate a:1 on a [k] healed")
 }
 

@@ -72,6 +72,9 @@ func TestAYoungHoleAtASealIsUndecidedAfterAFailover(t *testing.T) {
 			b.apply(a.make("j+1"))
 			b.records = b.records[:7]
 			b.log("restore", "state")
+		}, want: named + " healing unknown"},
+		"its own later snapshot, which says so": {then: func(a, b *actor) {
+			b.log("restore", "state")["from"] = object{"replica": "b", "pos": 7}
 		}, want: named},
 	} {
 		t.Run(name, func(t *testing.T) {

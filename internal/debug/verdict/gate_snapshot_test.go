@@ -24,7 +24,7 @@ func TestAMoveThatFitsAnotherReplicaIsUndecidedIfItsParentChangesTheState(t *tes
 		return p
 	}
 	sameRecords(t, past(true, false), past(false, false))
-	past(true, false).wantDoubts(t, "undecided; suspect skipped a:1 on b [k] healed")
+	past(true, false).wantDoubts(t, "undecided; suspect skipped a:1 on b [k] healing unknown")
 	past(true, true).wantDoubts(t, "order a:1 with b:1 [k]")
 }
 

@@ -21,8 +21,12 @@ func TestASplitLastsThroughADeployOfLogsThatOpenedInARunningRoom(t *testing.T) {
 		c.restores(a, "", "state", false)
 		d.restores(b, "", "state", false)
 		run(2, "n+1", c, d)
-		report, _ := p.askEveryWay(t, p.capture())
-		Equal(t, "healed", report.Culprit.Healed, want)
+		src := p.capture()
+		unlisted, _ := p.askEveryWay(t, src)
+		Equal(t, "healed, where a and b may have stayed", unlisted.Culprit.Healed, map[bool]report.Healing{false: want, true: report.HealingUnknown}[bothFromA])
+		src.SetMembers(room, "c", "d")
+		listed, _ := p.askEveryWay(t, src)
+		Equal(t, "healed", listed.Culprit.Healed, want)
 	}
 }
 

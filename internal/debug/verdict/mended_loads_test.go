@@ -10,13 +10,14 @@ import (
 // The replicas' build adds ten where the reducer adds one. Then a snapshot with no `from` holds what the reducer would have given.
 func TestASnapshotThatANewerReducerHasMadeConvictsNoEventThatAllAppliedAlike(t *testing.T) {
 	for name, c := range map[string]struct {
-		byOldBuild int
-		mended     string
-		joins      bool
-		want       string
+		byOldBuild   int
+		mended       string
+		joins, named bool
+		want         string
 	}{
-		"a replica reloads": {1, "k=1", false, "drift [k] between [2 3] healing unknown"},
-		"a replica joins":   {5, "k=5", true, "reducer"},
+		"a replica reloads":  {1, "k=1", false, false, "undecided; suspect drift [k] between [2 3] healing unknown"},
+		"it says from where": {1, "k=1", false, true, "drift [k] between [2 3]"},
+		"a replica joins":    {5, "k=5", true, false, "reducer"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p, a, b := newPlay()
@@ -32,16 +33,15 @@ func TestASnapshotThatANewerReducerHasMadeConvictsNoEventThatAllAppliedAlike(t *
 			if c.joins {
 				loader = p.cast("c")
 			}
-			loader.restores(a, c.mended, "state", false)
-			Equal(t, "the answer", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), c.want)
+			loader.restores(a, c.mended, "state", c.named)
+			Equal(t, "the answer", doubts(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), c.want)
 		})
 	}
 }
 
 // In one past, c opens with a snapshot that a newer reducer has made, and no replica got u:1 wrong.
 // In the other, c applied u:1 as the reducer does before its log began, and the others are at fault.
-func TestOpenBugAJoinersSnapshotFromANewerReducerConvictsNoEvent(t *testing.T) {
-	OpenBug(t, "joiners-rebuilt-snapshot-convicts-an-old-event")
+func TestAJoinersSnapshotFromANewerReducerConvictsNoEvent(t *testing.T) {
 	for name, replicas := range map[string]int{"one replica had the event": 1, "two had it alike": 2} {
 		t.Run(name, func(t *testing.T) {
 			past := func(rebuilt bool) (p *play, records [][]object) {

@@ -27,6 +27,7 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 	)
 	var (
 		x1, x2, x3        = write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), write(id("x", 3), "add", "i")
+		u, v              = write(id("u", 1), "add", "h"), write(id("v", 1), "add", "g")
 		save, load, check = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}, sim.Act{Kind: sim.Inspect}
 		open              = sim.Act{Kind: sim.Open}
 		migrate           = sim.Act{Kind: sim.Load, Migrates: true, Payload: []byte(`{"key":"unit","n":1,"op":"add"}`)}
@@ -85,8 +86,8 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		"a merge that no other log reaches hides a healing": {
 			room: []acts{{x1}, {ignored(x1), x2}}, view: merged, report: report.Report{Outcome: report.Split, Culprit: &unsure, Behind: []report.Behind{{Replica: "a", First: x2.ID, Events: 1}}},
 		},
-		"a merge that another log reaches hides none": {
-			room: []acts{{x1, x2}, {ignored(x1), x2}}, view: merged, report: report.Report{Outcome: report.Split, Culprit: &unsure}, class: "a needless doubt of healing",
+		"a merge before the fault hides none": {
+			room: []acts{{u, v, x1}, {u, v, ignored(x1)}}, view: merged, report: report.Report{Outcome: report.Split, Culprit: &unsure}, class: "a needless doubt of healing",
 		},
 		"a merge that writes the key hides a healing": {
 			room: []acts{{x1, again}, {ignored(x1), again}}, view: merged, report: report.Report{Outcome: report.Split, Culprit: &unsure},

@@ -25,6 +25,10 @@ var forgeries = map[string]func(*trial, *report.Report) bool{
 		*r = report.Report{Outcome: report.Refused, Reason: source.Earlier}
 		return true
 	},
+	"suspect": func(_ *trial, r *report.Report) bool {
+		*r = report.Report{Outcome: report.Refused, Reason: source.Undecided, Suspect: r.Culprit}
+		return true
+	},
 	"replica": func(t *trial, r *report.Report) bool {
 		at := slices.Index(t.room.Replicas, r.Culprit.Replica)
 		r.Culprit.Replica = t.room.Replicas[(at+1)%len(t.room.Replicas)]
@@ -50,12 +54,12 @@ var sights = map[string]struct {
 	caught     percents
 	mostDoubts int
 }{
-	"whole":              {func(t *trial) truth.View { return t.whole }, percents{"agree": 93, "healed": 82, "refusal": 93, "replica": 96, "behind": 100}, 4},
-	"until":              {(*trial).untilLate, percents{"agree": 36, "healed": 22, "refusal": 93, "replica": 95, "behind": 100}, 4},
-	"retained":           {(*trial).retained, percents{"agree": 84, "healed": 82, "refusal": 22, "replica": 100, "behind": 100}, 33},
-	"past_a_gap":         {(*trial).pastAGap, percents{"agree": 92, "healed": 77, "refusal": 4, "replica": 100, "behind": 100}, 46},
-	"late_with_restores": {lateSight(false), percents{"agree": 77, "healed": 78, "refusal": 12, "replica": 100, "behind": 100}, 31},
-	"late_with_none":     {lateSight(true), percents{"agree": 92, "healed": 85, "refusal": 0, "replica": 100, "behind": 100}, 74},
+	"whole":              {func(t *trial) truth.View { return t.whole }, percents{"agree": 93, "healed": 82, "refusal": 93, "suspect": 95, "replica": 96, "behind": 100}, 4},
+	"until":              {(*trial).untilLate, percents{"agree": 36, "healed": 22, "refusal": 93, "suspect": 95, "replica": 95, "behind": 100}, 4},
+	"retained":           {(*trial).retained, percents{"agree": 84, "healed": 82, "refusal": 22, "suspect": 95, "replica": 100, "behind": 100}, 33},
+	"past_a_gap":         {(*trial).pastAGap, percents{"agree": 92, "healed": 77, "refusal": 4, "suspect": 95, "replica": 100, "behind": 100}, 46},
+	"late_with_restores": {lateSight(false), percents{"agree": 77, "healed": 78, "refusal": 12, "suspect": 43, "replica": 100, "behind": 100}, 31},
+	"late_with_none":     {lateSight(true), percents{"agree": 92, "healed": 85, "refusal": 0, "suspect": 81, "replica": 100, "behind": 100}, 74},
 }
 
 func lateSight(unplaced bool) func(*trial) truth.View {

@@ -21,7 +21,7 @@ func (h *hearing) checkHealing(c *report.Culprit, s split) *Mistake {
 		return h.checkHealedWithHeirs(&sure, s) == nil
 	}
 	healed := passes(report.Healed)
-	if healed == passes(report.Unhealed) || h.hidesHealing(c, s) {
+	if healed == passes(report.Unhealed) || h.hidesHealing(c, s) || h.hasATwin(c) {
 		return nil
 	}
 	return miss("a needless doubt of healing", "healed is %v", healed)

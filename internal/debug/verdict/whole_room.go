@@ -10,17 +10,24 @@ import (
 	"example.com/splitpoint/internal/debug/marks"
 )
 
-// A page, or a question about some of the replicas, may find one of them outvoted. Those that it leaves out
-// might side with that one. So all of the room's saved records are passed over too, and must give the same vote.
+// A page, or a question about some of the replicas, leaves records out. Those may side with a replica that seems outvoted,
+// or hold the source of a snapshot with no `from`. Where a claim may rest on that, all of the room's saved records are passed over too.
 
-// roomsVote returns a facts.Input's RoomOutvotes for the measured range. It reads nothing until it is called.
-func (in *inquiry) roomsVote() func(history.Place) bool {
-	x, narrowed := in.extent, len(in.Replicas) > 0
+// restOfTheRoom returns a facts.Input's WholeRoom and RoomOutvotes for the measured range. They read nothing until they are called.
+func (in *inquiry) restOfTheRoom() (func() (*facts.Facts, error), func(history.Place) bool) {
+	x := in.extent
+	if len(in.Replicas) == 0 || x == nil || !x.LeavesOut() {
+		return nil, func(history.Place) bool { return true }
+	}
 	whole := sync.OnceValues(func() (*analysis.Analysis, error) { return in.analyzeWholeRoom(x) })
-	return func(accused history.Place) bool {
-		if !narrowed || !x.LeavesOut() {
-			return true
+	factsOf := func() (*facts.Facts, error) {
+		room, err := whole()
+		if err != nil {
+			return nil, err
 		}
+		return room.Facts, nil
+	}
+	return factsOf, func(accused history.Place) bool {
 		room, err := whole()
 		return err == nil && room.Blame.Outvotes(accused) && !room.MayHideAVoice(accused, x) // nothing unread convicts
 	}
