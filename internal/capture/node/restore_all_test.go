@@ -139,6 +139,38 @@ func TestAnAdminsWordOnAMoveClearsNoEarlierRestore(t *testing.T) {
 	})
 }
 
+func TestAnAdminsWordOnASecondRestoreFromOneBackupDoesNotClearTheFirst(t *testing.T) {
+	for _, between := range []func(r *rig){
+		func(r *rig) { r.confirm(protocol.Confirmation{}) },
+		func(*rig) { time.Sleep(5 * time.Second) },
+	} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			r.unload("a", "b")
+			r.awaitWhole()
+			images := []*vfs.MemFS{r.snapshot("n0"), r.snapshot("n1"), r.snapshot("n2")}
+			restore := func(names ...string) {
+				r.kill(names...)
+				for i, name := range names {
+					r.hosts[name].fs = images[i].CrashClone(vfs.CrashCloneCfg{})
+				}
+				r.start(names...)
+				r.awaitWhole()
+			}
+			rec := r.recorder("next")
+			loadAndSplit(rec)
+			Check(rec.Close(r.soon()))
+			restore(r.names()...)
+			between(r)
+			restore("n0", "n1")
+			r.confirm(protocol.Confirmation{NothingLost: true})
+			Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
+			r.confirm(protocol.Confirmation{NothingLost: true, Ever: true})
+			r.agreesUpToTheClose()
+		})
+	}
+}
+
 func TestEmptyNodesThatWereAddedSinceABackupConfirmNoMap(t *testing.T) {
 	withCluster(t, 2, func(r *rig) {
 		r.record("r", 1, 10, "x")

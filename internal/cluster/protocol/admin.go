@@ -25,6 +25,7 @@ type Restore struct {
 	Cleared    int64 // the Through of the last one that has lost nothing, by an admin's word
 	Earlier    Lapse `cbor:",omitzero"`  // covers those before it that no such word has cleared
 	ClearedAll int64 `cbor:",omitempty"` // as Cleared, by a word that is of the earlier ones too
+	Confirmed  int64 `cbor:",omitempty"` // the Through at any word of an admin's. That needs every node caught up, so a later note is of another loss.
 }
 
 // Standing lists the times that no admin has cleared.
@@ -41,7 +42,7 @@ func (r Restore) Standing() (lapses []Lapse) {
 // Ended returns one whose last lapse is among the earlier ones, so that the next isn't merged with it.
 func (r Restore) Ended() Restore {
 	if r.Through > r.Cleared {
-		r.Earlier = cover(r.Earlier, r.Lapse)
+		r.Earlier = r.Earlier.Cover(r.Lapse)
 	}
 	return r
 }
@@ -60,22 +61,22 @@ func (r Restore) Merge(other Restore) Restore {
 	if other.Through > r.Through {
 		r, other = other, r
 	}
-	r.Cleared, r.Earlier = max(r.Cleared, other.Cleared), cover(r.Earlier, other.Earlier)
-	r.ClearedAll = max(r.ClearedAll, other.ClearedAll)
+	r.Cleared, r.Earlier = max(r.Cleared, other.Cleared), r.Earlier.Cover(other.Earlier)
+	r.ClearedAll, r.Confirmed = max(r.ClearedAll, other.ClearedAll), max(r.Confirmed, other.Confirmed)
 	switch {
 	case other.Through <= max(r.Cleared, r.Earlier.Through):
-	case other.Through <= r.notedSince():
-		r.Earlier = cover(r.Earlier, other.Lapse)
+	case other.Through <= r.notedSince(), other.Through <= r.Confirmed && r.Confirmed < r.Through:
+		r.Earlier = r.Earlier.Cover(other.Lapse)
 	default:
-		r.Lapse = cover(r.Lapse, other.Lapse)
+		r.Lapse = r.Lapse.Cover(other.Lapse)
 	}
 	return r
 }
 
-// cover takes the zero Lapse for none.
-func cover(a, b Lapse) Lapse {
-	if a.Through == 0 || b.Through == 0 {
-		return cmp.Or(a, b)
+// Cover returns the least one that holds both. It takes the zero Lapse for none.
+func (l Lapse) Cover(other Lapse) Lapse {
+	if l.Through == 0 || other.Through == 0 {
+		return cmp.Or(l, other)
 	}
-	return Lapse{From: min(a.From, b.From), Through: max(a.Through, b.Through)}
+	return Lapse{From: min(l.From, other.From), Through: max(l.Through, other.Through)}
 }

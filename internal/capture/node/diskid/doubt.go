@@ -13,11 +13,15 @@ import (
 // so many peers without that doubt that one of them would know. If a partner has fallen behind too,
 // the two may have saved records that no node knows any more.
 
+// clockSlack is how far the nodes' clocks may differ before one restore is taken for two, which errs on the safe side.
+const clockSlack = 2 * time.Second
+
 // doubt is stored under meta.Doubt.
 type doubt struct {
 	Open    bool  // of the map
 	Lossy   bool  // until the node has caught up
 	Since   int64 // when the disk had last been in use, in Unix microseconds, or zero
+	Found   int64 `cbor:",omitempty"` // when it was first found Lossy
 	Restore protocol.Restore
 }
 
@@ -55,7 +59,7 @@ func (w *Wear) Restore() protocol.Restore { return w.doubt.Load().Restore }
 // Confirm takes an admin's word.
 func (w *Wear) Confirm(word protocol.Confirmation) error {
 	return w.changeDoubt(func(d *doubt) {
-		if d.Open = false; word.NothingLost {
+		if d.Open, d.Restore.Confirmed = false, d.Restore.Through; word.NothingLost {
 			if word.Ever {
 				d.Restore.ClearedAll = d.Restore.Through
 			}
@@ -77,9 +81,13 @@ func (w *Wear) NoteRestore(m *cluster.Map) error {
 	})
 	w.mu.Unlock()
 	return w.changeDoubt(func(d *doubt) {
-		if d.Lossy && mayHaveLost {
-			d.noteLapse(d.Since, w.now())
+		if !d.Lossy || !mayHaveLost {
+			return
 		}
+		if d.Restore.Through < d.Found-clockSlack.Microseconds() { // a peer notes this loss only once it has heard this node
+			d.Restore = d.Restore.Ended()
+		}
+		d.noteLapse(d.Since, w.now())
 	})
 }
 
@@ -133,7 +141,7 @@ func (w *Wear) beginDoubt() error {
 	}
 	return w.changeDoubt(func(d *doubt) {
 		if d.Open = true; !d.Lossy {
-			d.Lossy, d.Since = true, max(w.store.LastUsed().UnixMicro(), d.Restore.Through)
+			d.Lossy, d.Found, d.Since = true, w.now().UnixMicro(), max(w.store.LastUsed().UnixMicro(), d.Restore.Through)
 		}
 	})
 }
