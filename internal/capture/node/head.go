@@ -48,6 +48,7 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 	if isOfOneRoom { // first, so that the holding has all that those vouches cover
 		reply.Heard, reply.HeardAll = n.roll.HeardThrough(ctx, cluster.PartitionOf(request.Rooms[0]))
 		reply.WriteOffs, reply.Arrivals = n.writeOffs(ctx), n.arrivals(request.Rooms[0])
+		reply.Unconfirmed = n.wear.Unconfirmed()
 		reply.Unmet, reply.Silent = n.standing.unheard(n.view.Map())
 	}
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))

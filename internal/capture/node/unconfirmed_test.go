@@ -1,12 +1,12 @@
 package node_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -37,12 +37,7 @@ func (r *rig) firstLines(src source.Source) string {
 }
 
 // The nodes that answer hold the same bytes after an ordinary restart and after these rollbacks.
-//
-// Limit: A rollback of a node's volume goes unseen if no peer that is up heard what was undone, and the witnesses are misled: the
-// undone lives ran elsewhere or on an older release, or the machine has restarted and a peer saw an earlier stop, or a connection
-// end at the moment of the copy. Queries can then miss a record until its other holder returns. A report says so whenever a node
-// has restarted while another is down. What to do: delete `data.wear` after restoring a volume.
-func TestAnAnswerSaysThatItTakesARestartOnTrust(t *testing.T) {
+func TestARestartThatOneWitnessAloneConfirmsHidesNoSplit(t *testing.T) {
 	misledWitnesses := map[string]func(r *rig, lifeIsUndone bool){
 		"the machine's memory": func(r *rig, lifeIsUndone bool) {
 			r.kill("n2", "n0")
@@ -64,18 +59,18 @@ func TestAnAnswerSaysThatItTakesARestartOnTrust(t *testing.T) {
 			})
 		},
 	}
-	const agreement = "room r: agree: no split in the records read of replicas a and b"
-	restarted := map[string]string{"the machine's memory": "n0 and n2", "a peer": "n0"}
-	const proviso = " Node n1 has been down since %s restarted. If a volume was rolled back then, records may be hidden until n1 returns."
 	for witness, restart := range misledWitnesses {
-		want := agreement + fmt.Sprintf(proviso, restarted[witness])
 		for lifeIsUndone, atLast := range map[bool]string{false: "agree ", true: "misapplied on b"} {
 			withCluster(t, 3, func(r *rig) {
 				r.unload("a", "b")
 				r.awaitWhole()
 				restart(r, lifeIsUndone)
-				Equal(r.T, "beside "+witness, r.firstLines(r.reader), want)
-				Equal(r.T, "an export", r.firstLines(r.exported()), want)
+				Equal(r.T, "beside "+witness, r.answer(r.reader), "refused unavailable")
+				Equal(r.T, "an export", r.answer(r.exported()), "refused unavailable")
+				r.kill("n0")
+				r.start("n0")
+				time.Sleep(10 * time.Second)
+				Equal(r.T, "after a restart that both have seen", r.answer(r.reader), "refused unavailable")
 
 				r.start("n1")
 				time.Sleep(10 * time.Second)
@@ -86,6 +81,65 @@ func TestAnAnswerSaysThatItTakesARestartOnTrust(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Limit: A rollback of a node's volume goes unseen beside a dead node only if it misleads two witnesses: the undone life ran
+// on another machine, or the dead node returned for just that life, and in both cases no other peer heard it. A report says whenever a node
+// has restarted while another is down. What to do: delete `data.wear` after restoring a volume.
+func TestAnOrdinaryRestartBesideADeadNodeIsAnswered(t *testing.T) {
+	for how, stop := range map[string]func(r *rig){
+		"both at once":    func(r *rig) { r.kill("n1", "n0") },
+		"a new machine":   func(r *rig) { r.kill("n1"); time.Sleep(5 * time.Second); r.reboot("n0") },
+		"both the others": func(r *rig) { r.kill("n1"); time.Sleep(5 * time.Second); r.kill("n0", "n2"); r.start("n2") },
+		"a new machine after a restart": func(r *rig) {
+			r.kill("n1", "n0")
+			r.start("n0")
+			time.Sleep(10 * time.Second)
+			r.reboot("n0")
+		},
+	} {
+		withCluster(t, 3, func(r *rig) {
+			r.unload("a", "b")
+			r.awaitWhole()
+			stop(r)
+			r.start("n0")
+			time.Sleep(10 * time.Second)
+			before, _, _ := strings.Cut(r.firstLines(r.reader), " since n0")
+			Equal(r.T, how, before, "room r: agree: no split in the records read of replicas a and b Node n1 has been down")
+		})
+	}
+}
+
+func TestAnUnconfirmedRestartCostsOnlyWhatItMayHide(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.kill(r.names()...)
+		r.start("n0", "n2")
+		time.Sleep(30 * time.Second)
+		r.unload("a", "b")
+		Equal(r.T, "a room that began since", r.answer(r.reader), "agree ")
+	})
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		next := r.recorder("next")
+		loadAndSplit(next)
+		Check(next.Close(r.soon()))
+		time.Sleep(time.Minute)
+		r.kill(r.names()...)
+		r.start("n0", "n2")
+		time.Sleep(10 * time.Second)
+		Equal(r.T, "a split from before", r.answer(r.reader), "misapplied on a")
+	})
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		r.kill(r.names()...)
+		r.start("n0", "n2")
+		time.Sleep(10 * time.Second)
+		Equal(r.T, "an older room", r.answer(r.reader), "refused unavailable")
+		gone, _ := r.reader.Map().Node("n1")
+		r.edit(membership.RemoveLost(gone))
+		r.awaitWhole()
+		Equal(r.T, "once the absent node is given up", r.answer(r.reader), "agree ")
+	})
 }
 
 func TestADeadNodeAloneAddsNoProviso(t *testing.T) {

@@ -58,7 +58,7 @@ func (s *census) unlistedByTheSilent(ctx context.Context) error {
 func (s *census) unlistedByARestore(ctx context.Context, since time.Time) error {
 	v, err := s.lookForRuns(ctx, anyRoom)
 	if err == nil && slices.ContainsFunc(v.writeOffs, func(w protocol.WriteOff) bool { return w.Restored && !since.After(time.UnixMicro(w.Through)) }) {
-		return source.ErrRestored
+		return v.unconfirmed.Loss()
 	}
 	return err
 }

@@ -55,7 +55,7 @@ func (c *Client) holdersIn(ctx context.Context, room string, found owing, look f
 	if err != nil {
 		return nil, err
 	} else if slices.ContainsFunc(v.writeOffs, func(w protocol.WriteOff) bool { return w.Restored }) {
-		return nil, source.ErrRestored // which may have lost an opening whose row has gone
+		return nil, v.unconfirmed.Loss() // which may have lost an opening whose row has gone
 	}
 	for _, row := range rows {
 		isOfUnheard := slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return e.About.File == row.Spool })

@@ -103,6 +103,8 @@ func DoubtOf(failure error, replicas []string) *Doubt {
 		d = Doubt{Reason: source.Unflushed, Detail: failure.Error()}
 	case errors.Is(failure, source.ErrRestored):
 		d = Doubt{Reason: source.Gap, Detail: failure.Error()}
+	case errors.Is(failure, source.ErrUnconfirmed):
+		d = Doubt{Reason: source.Unavailable, Detail: failure.Error()}
 	case errors.Is(failure, source.ErrUnavailable):
 		d = Doubt{Reason: source.Unavailable, Detail: failure.Error()}
 		for _, replica := range replicas {

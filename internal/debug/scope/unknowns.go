@@ -40,9 +40,9 @@ func Tears(l source.Log, from, to history.Pos) (missing []source.Missing) {
 // A seal is an operator's word that its recorder held none, so that gets only a note.
 func unheardAt(l source.Log, pos history.Pos) []source.Missing {
 	place := source.Range{Replica: l.Replica, From: pos}
-	switch {
-	case slices.ContainsFunc(l.WrittenOff, func(w source.WriteOff) bool { return w.Pos == pos && w.Restored }):
-		return []source.Missing{{Range: place, Reason: source.Gap}}
+	switch lost := slices.IndexFunc(l.WrittenOff, func(w source.WriteOff) bool { return w.Pos == pos && w.Restored }); {
+	case lost >= 0:
+		return []source.Missing{{Range: place, Reason: l.WrittenOff[lost].Reason()}}
 	case slices.Contains(l.Unproved, pos):
 		return []source.Missing{{Range: place, Reason: source.Unflushed}}
 	}

@@ -17,15 +17,36 @@ type WriteOff struct {
 	Recorders []string    `json:"recorders,omitempty"`
 	// Restored says that several nodes were emptied or put back from copies, and may have lost a run that was saved there.
 	Restored bool `json:"restored,omitempty"`
+	// Hidden comes with that, where it is only for a Restart that Hides. An absent node would have the run.
+	Hidden bool `json:"hidden,omitempty"`
 }
 
 // Err says what is known of its recorders.
 func (w WriteOff) Err() error {
 	if w.Restored {
-		return ErrRestored
+		return Restart{Hides: w.Hidden}.Loss()
 	}
 	return NameRecorders(errWrittenOff, w.Recorders)
 }
+
+// Reason is why a run there would be missing.
+func (w WriteOff) Reason() Reason {
+	if w.Hidden {
+		return Unavailable
+	}
+	return Gap
+}
+
+// Loss says why a head with this Restart has an Undone.
+func (r Restart) Loss() error {
+	if r.Hides {
+		return ErrUnconfirmed
+	}
+	return ErrRestored
+}
+
+// ErrUnconfirmed is the Err of a place that is Hidden.
+var ErrUnconfirmed = errors.New("a node has restarted while another is down, and can't prove that its disk wasn't rolled back")
 
 // ErrRestored is the Err of a place that is Restored.
 var ErrRestored = errors.New("several nodes were lost, emptied or put back from copies, so records that were saved may be lost")
@@ -34,7 +55,7 @@ var errWrittenOff = errors.New("a recorder is sealed or has lost its spool, and 
 
 // SameWriteOffs reports whether two lists have the same places.
 func SameWriteOffs(x, y []WriteOff) bool {
-	return slices.EqualFunc(x, y, func(a, b WriteOff) bool { return a.Pos == b.Pos && a.Restored == b.Restored })
+	return slices.EqualFunc(x, y, func(a, b WriteOff) bool { return a.Pos == b.Pos && a.Restored == b.Restored && a.Hidden == b.Hidden })
 }
 
 // RecordersError is an error about some recorders, with their names.

@@ -73,7 +73,7 @@ func (w *Wear) NoteSilences() {
 		if last := w.contacts[name].last; !last.IsZero() {
 			return time.Since(last) < hearingGap
 		}
-		return !slices.Contains(w.outlived, name)
+		return !slices.Contains(w.outlived, name) && (!w.caughtUp || time.Since(w.opened) < hearingGap)
 	})
 	same := slices.Equal(silent, w.outlived) || w.store.NoteMeta(meta.Outlived, protocol.Encode(silent)) != nil
 	if !same {

@@ -24,14 +24,15 @@ func (w *Wear) recall(memory Memory) (shown protocol.Wear) {
 		content := encodeWear(protocol.Wear{})
 		size, _ := memory.ReadAt(content, 0) // then it is no witness
 		shown = decodeWear(content[:size])
-		w.proven.Store(shown != protocol.Wear{} && shown.Generation >= w.atStart.Generation)
+		w.restart.remembered = shown != protocol.Wear{} && shown.Generation >= w.atStart.Generation
+		w.proven.Store(w.restart.remembered)
 	}
 	return shown
 }
 
 // memorize needs w.mu. A disk that is in doubt must stay so through a restart.
 func (w *Wear) memorize(now protocol.Wear) (err error) {
-	if w.memory != nil && (w.judged || w.proven.Load()) {
+	if w.memory != nil && (w.caughtUp || w.restart.remembered) {
 		_, err = w.memory.WriteAt(encodeWear(now), 0)
 	}
 	return err

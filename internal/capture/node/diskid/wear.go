@@ -55,6 +55,8 @@ type Wear struct {
 	stamp       stamp
 	memory      Memory // or nil
 	atStart     protocol.Wear
+	opened      time.Time
+	restart     restart
 	outlived    []string // as under meta.Outlived
 	noWitnesses []string // the same, as it was found
 	generation  uint64
@@ -85,7 +87,7 @@ func decodeWear(b []byte) protocol.Wear {
 // OpenWear compares the folder's store with the witnesses on the node's own machine.
 func (f *Folder) OpenWear(s *store.Store, memory Memory, now func() time.Time) (*Wear, error) {
 	fs, dir := f.fs, f.dir
-	w := &Wear{name: f.name, view: f.view, store: s, log: f.log, now: now, setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}, contacts: map[string]contact{}}
+	w := &Wear{name: f.name, view: f.view, store: s, log: f.log, now: now, opened: time.Now(), setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}, contacts: map[string]contact{}}
 	w.known.Store(&protocol.Incarnations{})
 	for _, peer := range f.view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {
@@ -106,6 +108,9 @@ func (f *Folder) OpenWear(s *store.Store, memory Memory, now func() time.Time) (
 	w.noWitnesses = w.outlived
 	w.atStart = protocol.Wear{Generation: w.generation, Commits: s.Commits()}
 	w.know(w.name, w.atStart)
+	if err := w.beginRestart(f.view.Map()); err != nil {
+		return nil, err
+	}
 	// An operator deletes the file to say that the volume was rolled back. A new one may get the old one's inode.
 	_, err = fs.Stat(wearPath(dir))
 	deleted := errors.Is(err, os.ErrNotExist) && w.generation > 0
@@ -265,6 +270,9 @@ func (w *Wear) Renew() error {
 	}
 	w.judged = true
 	next := max(w.generation, w.most.Generation) + 1
+	if err := w.keepUnconfirmed(w.store.NoteMeta); err != nil {
+		return err
+	}
 	if err := meta.Save(w.store, meta.Generation, next); err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ const (
 	Clocks     = "clocks"     // how far the wall clock and the peers' clocks are ahead of the store's
 	Place      = "place/"     // and a peer's name: how far repair has followed that peer
 
+	Unconfirmed  = "unconfirmed"  // a map: by peer, the time of restarts that only it can confirm
 	Expectations = "expectations" // from level 3, protocol.Expectations
 )
 
