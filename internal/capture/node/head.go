@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
@@ -47,7 +48,7 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 	isOfOneRoom := len(request.Rooms) == 1 && len(request.Replicas) == 0
 	if isOfOneRoom { // first, so that the holding has all that those vouches cover
 		reply.Heard, reply.HeardAll = n.roll.HeardThrough(ctx, cluster.PartitionOf(request.Rooms[0]))
-		reply.WriteOffs, reply.Arrivals = n.writeOffs(ctx), n.arrivals(request.Rooms[0])
+		reply.WriteOffs, reply.Arrivals = n.roll.WriteOffs(ctx), n.arrivals(request.Rooms[0])
 		reply.Unconfirmed = n.wear.Unconfirmed()
 		reply.Unmet, reply.Silent = n.standing.unheard(n.view.Map())
 	}
@@ -82,6 +83,9 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 		}
 		budget -= holdings.SizeOf(reply.Rooms[i])
 	}
+	if isOfOneRoom {
+		reply.WriteOffs = slices.Concat(reply.WriteOffs, n.restores(reply.Rooms[0]))
+	}
 	if len(request.Rooms) == 1 {
 		reply.Live, reply.Buffered, reply.Calling = n.roll.Writers(ctx, cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
 	}
@@ -95,13 +99,24 @@ func (n *Node) listRooms(_ context.Context, _ *wire.Session, request protocol.Ro
 	return reply, err
 }
 
-// writeOffs adds to the roll's the time that a restore of all nodes may have lost.
-func (n *Node) writeOffs(ctx context.Context) []protocol.WriteOff {
-	all := n.roll.WriteOffs(ctx)
+// restores lists the times that restores of several nodes may have lost, as far as they may bear on a room.
+func (n *Node) restores(room protocol.Holding) (all []protocol.WriteOff) {
 	for _, lapse := range n.wear.Restore().Standing() {
-		if n.wear.MapInDoubt() || liveness.MayBearOnRecords(lapse, n.now(), n.view.Map().Retention) {
-			all = append(slices.Clip(all), protocol.WriteOff{Lapse: lapse, Restored: true})
+		if n.wear.MapInDoubt() || liveness.MayBearOnRecords(lapse, n.now(), n.view.Map().Retention) || keepsOlder(room, time.UnixMicro(lapse.Through)) {
+			all = append(all, protocol.WriteOff{Lapse: lapse, Restored: true})
 		}
 	}
 	return all
+}
+
+// keepsOlder reports whether a room has records from before some time, whose expiry may have been held up for any while.
+func keepsOlder(room protocol.Holding, than time.Time) bool {
+	return slices.ContainsFunc(room.Logs, func(l protocol.Log) bool {
+		return slices.ContainsFunc(l.Runs, func(r protocol.Run) bool {
+			if r.Last() <= r.Expired || !protocol.TimeOf(r.Claim.Epoch).Before(than) {
+				return false
+			}
+			return r.Expired == 0 || r.Extents[len(r.Extents)-1].Time < than.UnixNano()
+		})
+	})
 }

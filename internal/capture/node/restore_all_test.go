@@ -171,6 +171,24 @@ func TestAnAdminsWordOnASecondRestoreFromOneBackupDoesNotClearTheFirst(t *testin
 	}
 }
 
+func TestARestoreCountsForAsLongAsARoomKeepsOlderRecords(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		r.awaitWhole()
+		restore := r.putAllBack(true)
+		rec := r.recorder("next")
+		loadAndSplit(rec)
+		Check(rec.Close(r.soon()))
+		restore()
+		Equal(r.T, "the answer at first", r.answer(r.reader), "refused gap")
+		for _, h := range r.hosts {
+			h.leap.Store(int64(48 * time.Hour))
+		}
+		r.confirm(protocol.Confirmation{})
+		Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
+	})
+}
+
 func TestEmptyNodesThatWereAddedSinceABackupConfirmNoMap(t *testing.T) {
 	withCluster(t, 2, func(r *rig) {
 		r.record("r", 1, 10, "x")

@@ -222,7 +222,9 @@ func TestTheTraceOfASealOutlastsRestartsAndEndsOnceTheSpoolIsSent(t *testing.T) 
 		r.loseWhileCutOff(away, func() {})
 		r.start("n2")
 		time.Sleep(12 * time.Minute) // past the time for which other excuses are kept
-		r.kill(r.names()...)
+		r.kill("n0")
+		time.Sleep(5 * time.Second) // or only n0 could confirm the restarts
+		r.kill("n1", "n2")
 		r.start("n1", "n2")
 		r.awaitReady("n1", "n2")
 		Equal(r.T, "after the restarts", r.coverage(r.reader), unheardOnAway)
