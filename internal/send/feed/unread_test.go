@@ -42,7 +42,7 @@ func TestASpoolThatLeftLinesInThePipeAnswersForNobody(t *testing.T) {
 			hasStalled = err == nil || n == 0 && taken > 1<<20
 		}
 		stop(ErrDestinationFailed)
-		<-ended
+		Equal(t, "whether it says that it was stopped", <-ended != nil, true)
 		orphan := Must(spool.Adopt(dir, "cluster"))[0]
 		Equal(t, "whether it may lack a run", orphan.Partial(), isPartial)
 		Check(orphan.Close())
