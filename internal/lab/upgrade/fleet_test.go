@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/launch"
 )
@@ -23,10 +25,11 @@ import (
 // patience bounds each wait for something that must come. It is only reached in a failure.
 const patience = 3 * time.Minute
 
-// fleet is three nodes in three zones that some release has set up and 98968dba runs, under the load of an old and a new recorder.
+// fleet is three nodes in three zones that some release has set up and v0.5 or v0.6 runs, under the load of an old and a new recorder.
 type fleet struct {
 	site
 	old, now release
+	level    int // of its map at first
 	nodes    map[string]*daemon
 	writers  []*writer
 }
@@ -37,7 +40,9 @@ func startFleet(t *testing.T, beforeNodes func(*fleet)) *fleet {
 
 func startFleetOf(t *testing.T, founder string, beforeNodes func(*fleet)) *fleet {
 	t.Parallel()
-	f := &fleet{site: site{t, t.TempDir()}, old: build(t, levelTwo), now: build(t, ""), nodes: map[string]*daemon{}}
+	level := slices.Index(releases, founder)
+	old := releases[max(level, int(cluster.OldestLevel))]
+	f := &fleet{site: site{t, t.TempDir()}, level: level, old: build(t, old), now: build(t, ""), nodes: map[string]*daemon{}}
 	args := []string{"init", "--dir", "c"}
 	for i, addr := range Must(launch.FreeAddrs(3)) {
 		args = append(args, fmt.Sprintf("n%d=%s@zone%[1]d", i+1, addr))
@@ -49,7 +54,7 @@ func startFleetOf(t *testing.T, founder string, beforeNodes func(*fleet)) *fleet
 	nodes := []string{"n1", "n2", "n3"}
 	f.startNodes(build(t, founder), nodes...)
 	f.recordWhole(build(t, founder), foundersRoom)
-	if founder != levelTwo {
+	if founder != old {
 		for _, name := range nodes {
 			f.nodes[name].stop(syscall.SIGTERM)
 		}

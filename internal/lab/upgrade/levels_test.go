@@ -5,7 +5,10 @@ import (
 	"testing"
 )
 
-const levelZero, levelOne, levelTwo = "cfadaba", "eaa506e6", "98968dba"
+const levelZero, levelOne, levelTwo, levelThree = "cfadaba", "eaa506e6", "98968dba", "b9afdfe7"
+
+// releases has the one that began each level.
+var releases = []string{levelZero, levelOne, levelTwo, levelThree}
 
 func TestRollingUpgradeFromLevelOne(t *testing.T) { rollFrom(t, levelOne) }
 

@@ -15,9 +15,14 @@ import (
 
 var plantedVerdict = fmt.Sprint("split b misapplied u:", plantedAt)
 
-func TestRollingUpgrade(t *testing.T) {
-	f := startFleet(t, func(f *fleet) {
-		f.fillSpool(build(t, levelZero), "old-spool").kill()
+func TestRollingUpgrade(t *testing.T) { rollWithEverything(t, levelZero) }
+
+func TestRollingUpgradeFromLevelThree(t *testing.T) { rollWithEverything(t, levelThree) }
+
+// rollWithEverything has spools, sweepers, steps back and faults too.
+func rollWithEverything(t *testing.T, founder string) {
+	f := startFleetOf(t, founder, func(f *fleet) {
+		f.fillSpool(build(t, founder), "old-spool").kill()
 		server := f.fillSpool(f.now, "new-spool")
 		f.awaitSpoolFile("new-spool") // an older recorder can miss a spool that has none, while other recorders start on the machine
 		server.kill()
@@ -27,14 +32,16 @@ func TestRollingUpgrade(t *testing.T) {
 	sweeper := f.startSweeper(f.old)
 	f.awaitListed(f.old, foundersRoom)
 
-	f.admin(f.now, 2, "admin upgrade", "issue", "x.json", "--role", "reader", "--prefix", "acme/")
+	if founder == levelZero {
+		f.admin(f.now, 2, "admin upgrade", "issue", "x.json", "--role", "reader", "--prefix", "acme/")
+	}
 	f.rollNodes()
 	for _, r := range []release{f.now, f.old, f.now} {
 		sweeper.stop(syscall.SIGTERM)
 		sweeper = f.startSweeper(r)
 		f.awaitListed(r, foundersRoom)
 	}
-	f.awaitStatus("level 0, and every node is ready")
+	f.awaitStatus(fmt.Sprintf("level %d, and every node is ready", f.level))
 	f.admin(f.now, 0, "at level 4", "upgrade")
 	f.awaitStatus("the cluster is at level 4\nrecorders of an older release: 2\n")
 	f.askBoth()
@@ -74,7 +81,7 @@ func (f *fleet) rollNodes() {
 	f.restart("n1", syscall.SIGKILL, f.now)
 	f.restart("n2", syscall.SIGTERM, f.now)
 	f.askBoth()
-	f.awaitStatus("level 0; nodes that are ready for `admin upgrade`: 2 of 3")
+	f.awaitStatus(fmt.Sprintf("level %d; nodes that are ready for `admin upgrade`: 2 of 3", f.level))
 	f.admin(f.now, 2, "node n3 is still running an older release", "upgrade")
 	f.nodes["n3"].stop(syscall.SIGTERM)
 	f.admin(f.now, 2, "node n3 is unreachable", "upgrade")
@@ -90,7 +97,7 @@ func (f *fleet) rollNodes() {
 func (f *fleet) tryToGoBack(name string) {
 	f.nodes[name].stop(syscall.SIGKILL)
 	Check(shell(f.dir, `rm c/$1/vote.json`, name))
-	f.spawnNode(f.old, name).awaitExit(2, "its index has version [6]")
+	f.spawnNode(f.old, name).awaitExit(2, "its index has version [7]")
 	f.startNodes(f.now, name)
 	f.awaitWhole()
 
@@ -218,7 +225,7 @@ func TestOnlyThisReleaseFinishesAnInterruptedUpgrade(t *testing.T) {
 	Equal(t, "the upgrade", err, killed)
 	f.awaitStatus("the cluster is at level 0")
 
-	f.admin(f.old, 2, "format 4", "set", "--retention", "9d")
+	f.admin(f.old, 2, "format 5", "set", "--retention", "9d")
 	f.awaitSaving()
 	f.admin(f.now, 0, "at level 4", "upgrade")
 	f.restart("n1", syscall.SIGKILL, f.now)
