@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/reducer"
@@ -68,6 +70,23 @@ func start(ctx context.Context, options Options) (*child, error) {
 		return nil, errors.Join(err, stdin.Close(), stdout.Close())
 	}
 	return c, nil
+}
+
+// reapIfDead is for a copy that has no request. It reports whether that has ended with nothing more to say, as when it is killed for its memory.
+func (c *child) reapIfDead() bool {
+	output := []unix.PollFd{{Events: unix.POLLIN}}
+	raw, err := c.stdout.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { // if it can't be told, the next request will
+			output[0].Fd = int32(fd)
+			_, _ = unix.Poll(output, 0)
+		})
+	}
+	isDead := output[0].Revents == unix.POLLHUP && c.answers.Buffered() == 0
+	if isDead {
+		_ = c.wait(0) // its answers stand, however it ended
+	}
+	return isDead
 }
 
 // apply has one request answered. After any error but a rejection the command is gone.

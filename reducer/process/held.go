@@ -63,10 +63,14 @@ func (r *Reducer) chooseKeeper(handle uint64) (k *keeper, taken bool, err error)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var busy []*keeper
-	for _, k := range r.keepers {
+	for _, k := range slices.Clone(r.keepers) {
 		select {
 		case k.turn <- struct{}{}:
-			return k, true, nil
+			if !k.child.reapIfDead() {
+				return k, true, nil
+			}
+			k.gone, r.keepers = true, slices.DeleteFunc(r.keepers, func(other *keeper) bool { return other == k })
+			<-k.turn
 		default:
 			if !k.slow {
 				busy = append(busy, k)

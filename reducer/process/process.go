@@ -184,19 +184,20 @@ func (r *Reducer) withCopy(inTurn bool, exchange func(*child, patience) error) e
 func (r *Reducer) take(inTurn bool) (c *child, wait patience, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if wait = r.flushing.next(r.options.Timeout); len(r.idle) == 0 {
-		c, err = start(r.ctx, r.options)
-		return c, wait, err
-	}
-	next := 0
-	for i := 0; i < len(r.idle) && !inTurn; i++ {
-		if r.idle[i].asked {
-			next = i
+	for wait = r.flushing.next(r.options.Timeout); len(r.idle) > 0; {
+		next := 0
+		for i := 0; i < len(r.idle) && !inTurn; i++ {
+			if r.idle[i].asked {
+				next = i
+			}
+		}
+		c = r.idle[next]
+		if r.idle = slices.Delete(r.idle, next, next+1); !c.reapIfDead() {
+			return c, wait, nil
 		}
 	}
-	c = r.idle[next]
-	r.idle = slices.Delete(r.idle, next, next+1)
-	return c, wait, nil
+	c, err = start(r.ctx, r.options)
+	return c, wait, err
 }
 
 // release takes back a copy that has answered. In place of a spent one it
