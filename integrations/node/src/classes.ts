@@ -1,6 +1,6 @@
+import { instanceAt } from "./form.js";
+import { eachValue, replace, type Inputs } from "./inputs.js";
 import { passForPlain } from "./json.js";
-
-export type Reviver = (key: string, value: unknown) => unknown;
 
 let looks = 0;
 
@@ -25,16 +25,28 @@ const spyOn = (prototype: object): object => new Proxy(Object.create(prototype) 
   },
 });
 
-const listSpy = spyOn(Array.prototype);
-const primitiveSpy = spyOn(Object.prototype);
+const [listSpy, textSpy, numberSpy, truthSpy] = [Array, String, Number, Boolean].map(({ prototype }: { prototype: object }) => spyOn(prototype));
+
+/** A text or a number is watched as an object, which the instance was too. */
+function spied(value: unknown): unknown {
+  if (Array.isArray(value)) return Object.setPrototypeOf(value, listSpy ?? null);
+  const box = Object.defineProperty(Object(value) as object, "toJSON", { value: () => value });
+  return Object.setPrototypeOf(box, (typeof value === "string" ? textSpy : typeof value === "number" ? numberSpy : truthSpy) ?? null);
+}
 
 /**
  * Reports whether a run asks a value for what only its class could have told: a member that it lacks, or its ancestry.
- * Texts and numbers have no prototypes of their own, so all the process's are watched from then on.
+ * Other values than objects are watched only where their form says, since V8 is slow to shift a list that is.
  */
-export function looksForClass(run: (revive: Reviver) => unknown): boolean {
-  for (const { prototype } of [String, Number]) Reflect.setPrototypeOf(prototype, primitiveSpy);
-  const earlier = looks;
-  run((_, value) => (typeof value === "object" && value !== null ? (Object.setPrototypeOf(value, Array.isArray(value) ? listSpy : objectSpy) as unknown) : value));
+export function looksForClass(form: string[], run: (disguise: (inputs: Inputs) => void) => void): boolean {
+  const [earlier, words] = [looks, new Set(form)];
+  run((inputs) => {
+    eachValue(inputs, (holder, key, field) => {
+      const value = holder[key];
+      if (value === null || value === undefined) return;
+      if (typeof value === "object" && !Array.isArray(value)) Object.setPrototypeOf(value, objectSpy);
+      else if (words.size > 1 && words.has(instanceAt(field))) replace(holder, key, spied(value));
+    });
+  });
   return looks > earlier;
 }

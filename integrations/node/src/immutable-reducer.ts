@@ -1,9 +1,10 @@
 import type { Readable, Writable } from "node:stream";
 import { within } from "./bounded.js";
 import type { AnyReducer, ImmutableReducer } from "./ending.js";
+import { hasUndefined } from "./form.js";
 import { ImmutableReplay, type Outcome, type Variation } from "./immutable-replay.js";
 import { Layout, restKey, type Branch } from "./layout.js";
-import { conversionsMark, datesMark, instancesMark, nullsMark, orderIn, sharingMark } from "./marks.js";
+import { conversionsMark, datesMark, formIn, instancesMark, nullsMark, sharingMark } from "./marks.js";
 import { guess, Rejected, serveLines } from "./reducer.js";
 import { member } from "./state.js";
 
@@ -22,25 +23,27 @@ const unwatched = `,"unwatched":true`;
 const unknown = `"after":{},"beyond":true${unwatched}`;
 
 /** The debugger also tries values that no replica held together, on which a reducer may never end. */
-const patienceMs = 2000;
+const patienceMs = 5000;
 
 /** Makes this process the `--reducer-cmd` for an `ImmutableLog` with these keys, until its input ends. The reducer must not print to standard output. */
 export function serveImmutableReducer<Tree, Action>(reducer: ImmutableReducer<Tree, Action>, keys: readonly string[], input: Readable = process.stdin, output: Writable = process.stdout): Promise<void> {
   const layout = new Layout(keys);
-  return serveLines(input, output, (line) => `{${answer(layout, reducer as AnyReducer, JSON.parse(line) as Request)}}`);
+  return serveLines(input, output, (line) => `{${within(patienceMs, () => answer(layout, reducer as AnyReducer, JSON.parse(line) as Request))?.result ?? unknown}}`);
 }
 
 function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = "" }: Request): string {
-  const replay = new ImmutableReplay(layout, reducer, payload, before, orderIn(build));
-  const run = (variation?: Variation) => within(patienceMs, () => replay.run(variation))?.result;
-  const outcome = run();
+  const form = formIn(build);
+  const replay = new ImmutableReplay(layout, reducer, payload, before, form);
+  const outcome = replay.run();
   if (!outcome) return unknown;
   const after = `{${Array.from(outcome.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
   // What passes for all of a collection may be only some of it in a rebuilt state, which may have a rest too.
   const mayLackKeys = layout.parts.some((part) => part.isCollection && replay.hasAll(part)) || !(Object.hasOwn(before, restKey) || layout.partOf(restKey));
   const reach = mayLackKeys ? unwatched : `,"confined":true`;
-  const isDisguised = disguises.some((mark) => build.includes(mark)) || outcome.leavesNull;
-  if (isDisguised || variations(layout, replay, outcome, build).some((variation) => !replay.endAlike(outcome, run(variation)))) return guess(after) + unwatched;
+  const isDisguised = disguises.some((mark) => build.includes(mark));
+  const goesByUndefined = () => hasUndefined(form) && !replay.endAlike(outcome, new ImmutableReplay(layout, reducer, payload, before, []).run());
+  const varies = () => variations(layout, replay, outcome, build).some((variation) => !replay.endAlike(outcome, replay.run(variation)));
+  if (isDisguised || goesByUndefined() || varies()) return guess(after) + unwatched;
   if (outcome.thrown?.error instanceof Rejected) return `${member("rejected", outcome.thrown.error.message)},"threw":true${reach}`;
   return `"after":${after},"beyond":false${outcome.thrown ? `,"threw":true` : ""}${reach}`;
 }

@@ -1,16 +1,14 @@
 // Runs an immutable reducer on the keys that a record gives. It is given nothing else: a look at any other ends the run.
 import { endingOf, type AnyReducer, type Ending } from "./ending.js";
 import { isSameJSON, toJSON } from "./json.js";
-import { allKey, hasNull, own, put, restKey, wholeKey, type Branch, type Layout, type Part } from "./layout.js";
-import { restoreOrder } from "./order.js";
+import { allKey, own, put, restKey, wholeKey, type Branch, type Layout, type Part } from "./layout.js";
+import { restoreOrder, restoreUndefined } from "./form.js";
 import { isInherited, watch } from "./watch.js";
 
 export interface Outcome {
   /** The JSON of each key that may have changed. */
   after: Map<string, string>;
   thrown: Ending["thrown"];
-  /** A member is left as `null` or `undefined`, which the next replay will be given as absent. */
-  leavesNull: boolean;
 }
 
 /** Another reading of what no record says. */
@@ -30,22 +28,29 @@ export class ImmutableReplay {
   readonly #layout: Layout;
   readonly #reducer: AnyReducer;
   readonly #before: Branch;
-  /** The action, the rest and each part, in their true order of fields. */
+  readonly #form: string[];
+  /** The action, the rest and each part. */
   readonly #json: string;
   /** Runs share them, so that they are parsed, and frozen by Immer, only once. */
   #inputs: unknown[];
-  /** Unlike `#json` it is quick to make again, and has no negative zeros. */
+  /** Their JSON, as `JSON.stringify` quickly gives it. */
   readonly #asGiven: string;
 
-  constructor(layout: Layout, reducer: AnyReducer, payload: unknown, before: Branch, order: string) {
+  constructor(layout: Layout, reducer: AnyReducer, payload: unknown, before: Branch, form: string[]) {
     this.#layout = layout;
     this.#reducer = reducer;
     this.#before = before;
-    const inputs = [payload, ...layout.group(before)];
-    restoreOrder(inputs, order);
-    this.#json = toJSON(inputs.map((input) => input ?? null));
-    this.#inputs = JSON.parse(this.#json) as unknown[];
+    this.#form = form;
+    this.#json = toJSON([payload, ...layout.group(before)].map((input) => input ?? null));
+    this.#inputs = this.#parse();
     this.#asGiven = JSON.stringify(this.#inputs);
+  }
+
+  #parse(): unknown[] {
+    const inputs = JSON.parse(this.#json) as unknown[];
+    restoreOrder(inputs, this.#form);
+    restoreUndefined(inputs, this.#form);
+    return inputs;
   }
 
   /** Reports whether all of a part is given. */
@@ -74,16 +79,14 @@ export class ImmutableReplay {
       const after = new Map<string, string>();
       const restJSON = toJSON(layout.rest(next));
       if (restJSON !== toJSON(rest)) after.set(restKey, restJSON);
-      let leavesNull = false;
       for (const [part, was] of recorded) {
         const left = layout.at(next, part);
         if (left !== given.get(part) && !this.hasAll(part)) needMore();
         const is = this.hasAll(part) ? left : was;
         if (part.isCollection) noteMembers(after, part, was, is, wasChanged);
         else if (this.hasAll(part)) after.set(part.name, toJSON(is));
-        leavesNull ||= part.isCollection && hasNull(is);
       }
-      return needs.more ? undefined : { after, thrown, leavesNull };
+      return needs.more ? undefined : { after, thrown };
     } catch {
       return undefined;
     }
@@ -92,7 +95,7 @@ export class ImmutableReplay {
   /** A faulty reducer may change a value in place. It reports whether one has. */
   #renewIfChanged(): boolean {
     const isChanged = JSON.stringify(this.#inputs) !== this.#asGiven;
-    if (isChanged) this.#inputs = JSON.parse(this.#json) as unknown[];
+    if (isChanged) this.#inputs = this.#parse();
     return isChanged;
   }
 

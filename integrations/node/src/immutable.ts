@@ -1,7 +1,7 @@
 import { within } from "./bounded.js";
 import { endingOf, type AnyReducer, type Ending, type ImmutableReducer } from "./ending.js";
 import { ImmutableReplay } from "./immutable-replay.js";
-import { toJSON } from "./json.js";
+import { isOrdinary, toJSON } from "./json.js";
 import { hasNull, isNullMember, Layout, restKey, wholeKey, type Branch, type Part } from "./layout.js";
 import { Log, type LogOptions } from "./log.js";
 import type { Recorder } from "./recorder.js";
@@ -125,6 +125,7 @@ class Listing {
     }
     for (const part of this.#trial?.parts ?? layout.parts) this.#list(part);
     for (const [part, names] of this.#trial?.members ?? []) {
+      tracked.disguised.instances ||= !isOrdinary(layout.at(state, part));
       for (const name of names) tracked.get(part.name + name);
       if ([...names].some((name) => isNullMember(layout.at(state, part), name))) this.#withNull = part;
     }
@@ -147,6 +148,7 @@ class Listing {
     if (!part.isCollection) return;
     const members = this.view.layout.at(this.state, part);
     for (const [name, value] of Object.entries(members)) this.tracked.listLast(part.name + name, value);
+    this.tracked.disguised.instances ||= !isOrdinary(members);
     if (hasNull(members)) this.#withNull = part;
   }
 
@@ -155,11 +157,11 @@ class Listing {
     const { view: { layout }, tracked, reducer } = this;
     tracked.metNulls = true;
     const payload = toJSON(this.action);
-    const replay = new ImmutableReplay(layout, reducer, JSON.parse(payload), JSON.parse(tracked.before()) as Branch, "");
+    const replay = new ImmutableReplay(layout, reducer, JSON.parse(payload), JSON.parse(tracked.before()) as Branch, tracked.disguised.form);
     const ended = needNulls.has(reducer) ? undefined : within(patienceMs, () => replay.run());
     if (!ended) needNulls.add(reducer);
     const after = new Map(tracked.keys().map((key) => [key, toJSON(layout.get(next, key))]));
-    if (replay.endAlike({ after, thrown, leavesNull: true }, ended?.result)) return;
+    if (replay.endAlike({ after, thrown }, ended?.result)) return;
     throw new Error(`the event can't be replayed without the null members of ${JSON.stringify(`${part.name}*`)}, which a record has as absent: delete them, or use false`);
   }
 }

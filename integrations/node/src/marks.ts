@@ -15,7 +15,7 @@ export const sharingMark = "(with shared objects)";
 /** It met a collection's member that is `null` or `undefined`, which its record has as absent. */
 export const nullsMark = "(with nulls)";
 
-/** Gives the mark for the order of an event's fields, or nothing if they were sorted. It goes before the others. */
-export const orderMark = (order: string): string => order && `(in order ${order})`;
+/** Gives the mark for the form of an event's inputs, or nothing if their JSON says all. It goes before the others. */
+export const formMark = (form: string[]): string => (form.length > 0 ? `(in order ${form.join(" ")})` : "");
 
-export const orderIn = (build: string): string => /\(in order ([^()]*)\)/.exec(build)?.[1] ?? "";
+export const formIn = (build: string): string[] => /\(in order ([^()]*)\)/.exec(build)?.[1]?.split(" ") ?? [];

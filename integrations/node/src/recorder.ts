@@ -117,6 +117,8 @@ const clock = (): string => String(steadyNanos() / 1000n);
 /** The program may read a line long after it was written, and orders runs by this. */
 const stamp = (line: string): string => (line.startsWith('{"room":') && line.endsWith("}") ? `${line.slice(0, -1)},"host_clock":${clock()}}` : line);
 
+const endOf = ({ room, replica }: OpenLog): string => JSON.stringify({ room, replica, end: true });
+
 const nameOf = ({ room, replica }: { room: string; replica: string }): string => JSON.stringify([room, replica]);
 
 /** Runs `splitpoint record`, and again if it dies. One serves any number of replicas, and never blocks them. */
@@ -238,7 +240,7 @@ export class Recorder implements Sink {
   retire(log: OpenLog): void {
     if (this.find(log) !== log) return;
     this.#open.delete(nameOf(log));
-    this.#owe(log.gapLine(), JSON.stringify({ room: log.room, replica: log.replica, end: true }));
+    this.#owe(log.gapLine(), endOf(log));
   }
 
   /** Gives the open log of a name. */
@@ -308,19 +310,18 @@ export class Recorder implements Sink {
 
   async #finish(): Promise<void> {
     for (const log of this.#open.values()) {
-      while (this.#dropped === 0 && !this.canSpare(0)) await sleep(drainingMs);
+      while (!this.canSpare(0) && (this.#program || this.#dropped === 0)) await sleep(drainingMs);
       log.settle?.();
-      if (this.#dropped === 0) log.check(true);
+      log.check(true);
     }
-    this.#closing = true;
+    this.#closing = this.#closed = true;
     this.#openings?.failAll("the recorder is closed");
     if (this.#restart) this.#running = this.#run();
-    // Any open log may have lost its last lines, and must not pass for complete.
-    this.#closed = this.#dropped === 0;
-    if (this.#closed) this.#add(JSON.stringify({ end: true }));
+    // An enlisted log has a gap for what it has lost. Any other may have lost its last lines, and must not pass for complete.
+    if (this.#dropped === 0) this.#add(JSON.stringify({ end: true }));
     for (const log of this.#open.values()) {
-      if (this.#closed) this.retire(log);
-      else this.#owe(log.gapLine());
+      if (this.#dropped > 0) this.#add(stamp(endOf(log)));
+      this.retire(log);
     }
     this.#open.clear();
     await this.#endInput();

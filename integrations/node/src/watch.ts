@@ -37,4 +37,4 @@ export function watch(target: object, onLook: OnLook): object {
 }
 
 /** Immer asks any object for its `__proto__`, which would give all events a key in common. */
-export const isInherited = (collection: object, name: string): boolean => name in Object.prototype && !Object.hasOwn(collection, name);
+export const isInherited = (collection: object, name: string): boolean => name in collection && !Object.hasOwn(collection, name);

@@ -41,6 +41,7 @@ const faulty = (state: Root, action: UnknownAction): Root => produce(reducer(sta
 /** To a record, a null member is none. */
 const asRecorded = (state: Root): unknown => JSON.parse(JSON.stringify(state, (_, value: unknown) => value ?? undefined));
 
+/** Holds a room's verdict against what happened, and names the kind of room and of answer. */
 async function judge(seed: number): Promise<string> {
   const random = randomFrom(seed);
   const [name, events] = [`random ${seed}`, randomEvents(random)];
@@ -59,17 +60,17 @@ async function judge(seed: number): Promise<string> {
     if (n > 0 || !planted) assert.equal(JSON.stringify(state), JSON.stringify(play(order)), `seed ${seed}: recording has changed the state`);
     return asRecorded(state);
   });
+  const atCut = (cut: Set<string>) => orders.map((order) => asRecorded(play(order.filter(({ id }) => cut.has(id)))));
+  const commutes = cutsOf(events).every((cut) => atCut(cut).every((state, _, [first]) => isDeepStrictEqual(state, first)));
+  const [endsApart, hasNulls] = [ends.some((end) => !isDeepStrictEqual(end, ends[0])), JSON.stringify(events).includes("bury")];
   await room.recorder.close();
   const verdict = room.verdict("steps.js");
   const says = `seed ${seed}: ${verdict}, with ${planted ?? "no fault"} planted`;
   const [outcome, , ...named] = verdict.split(" ");
-  if (named.length > 1) assert.equal(named.join(" "), `r0 ${planted ?? ""}`, says);
-  if (planted !== undefined || ends.some((end) => !isDeepStrictEqual(end, ends[0]))) assert.notEqual(outcome, "agree", says);
-  const hasNulls = JSON.stringify(events).includes("bury");
-  assert.ok(hasNulls || room.errors.length === 0, `${says}: ${room.errors.join()}`);
-  const atCut = (cut: Set<string>) => orders.map((order) => asRecorded(play(order.filter(({ id }) => cut.has(id)))));
-  const commutes = cutsOf(events).every((cut) => atCut(cut).every((state, _, [first]) => isDeepStrictEqual(state, first)));
+  if (outcome === "split" && named.some((word) => word.startsWith("r"))) assert.equal(named.join(" "), `r0 ${planted ?? ""}`, says);
+  if (planted !== undefined || endsApart) assert.notEqual(outcome, "agree", says);
   if (commutes && outcome === "split") assert.equal(named.at(-1), planted, says);
+  assert.ok(hasNulls || room.errors.length === 0, says);
   return `${commutes ? "commutes" : "clashes"}, ${planted ? "faulty" : "sound"}${hasNulls ? ", with nulls" : ""}: ${verdict.replace(/ (r\d )?o\d:1$/, "")}`;
 }
 
@@ -79,7 +80,6 @@ test("random reducers give the host the same states, healthy rooms agree, and on
   for (let seed = first; seed < first + rooms; seed++) {
     const kind = await judge(seed).catch((thrown: unknown) => (wrong.push(String(thrown)), "wrong"));
     counts[kind] = (counts[kind] ?? 0) + 1;
-    if (process.env.ROOMS && /^commutes, \w+: refused/.test(kind)) t.diagnostic(`seed ${seed}: ${kind}`);
   }
   for (const [kind, count] of Object.entries(counts).sort()) t.diagnostic(`${count} ${kind}`);
   assert.deepEqual(wrong, []);

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { PassThrough, Readable } from "node:stream";
@@ -7,7 +8,7 @@ import { test } from "node:test";
 import { Cut } from "../src/cut.js";
 import { Log, Recorder, serveReducer, type OpenLog } from "../src/index.js";
 import { add } from "./counter.js";
-import { folder, newRoom, signalRecord, until } from "./rig.js";
+import { folder, newRoom, program, signalRecord, sourceOf, until } from "./rig.js";
 
 test("replicas agree in any order of events, on a key of any name", async () => {
   const room = newRoom("healthy");
@@ -73,6 +74,32 @@ test("a frozen record costs bounded memory and a gap", async () => {
   await assert.rejects(room.recorder.close(), /were dropped/);
   assert.ok(waiting < 1.1 * 2 ** 20, `${waiting} bytes waited`);
   assert.deepEqual([a.state.k?.count, room.errors.length, room.run("cat", "a").status], [100_000, 1, 3]);
+});
+
+test("a line that was dropped long ago keeps no log from ending, and no other from agreeing", async () => {
+  const room = newRoom("old drop", { maxWaitingBytes: 1 << 20 });
+  const busy = room.open("busy", {}, { room: "another" });
+  await room.allSaved();
+  signalRecord("SIGSTOP");
+  for (let seq = 1; seq <= 20_000; seq++) busy.play(seq);
+  signalRecord("SIGCONT");
+  await until(() => room.recorder.waitingBytes === 0);
+  for (const name of ["a", "b"]) room.open(name).play(1);
+  await assert.rejects(room.recorder.close(), /were dropped/);
+  const lost = spawnSync(program, ["cat", "another", "busy", ...sourceOf("old drop")], { stdio: "ignore" });
+  assert.deepEqual([room.verdict(), room.run("replicas").stdout.match(/closed/g)?.length, lost.status], ["agree", 2, 3]);
+});
+
+test("the last replica to leave may list no members", async () => {
+  const room = newRoom("nobody");
+  for (const name of ["a", "b"]) {
+    const { log, play } = room.open(name);
+    play(1);
+    log.setMembers(name === "a" ? ["b"] : []);
+    log.close();
+  }
+  await room.recorder.close();
+  assert.deepEqual([room.verdict(), room.errors], ["agree", []]);
 });
 
 test("a killed record is replaced, and the log goes on after a gap", async () => {

@@ -9,7 +9,8 @@ import { until } from "./rig.js";
 const debian = "/usr/lib/postgresql";
 const programs = (existsSync(debian) ? readdirSync(debian) : []).map((version) => join(debian, version, "bin")).find((bin) => existsSync(join(bin, "initdb")));
 
-export const noPostgres = programs === undefined && "Debian's PostgreSQL isn't installed";
+/** CI skips nothing, and fails for want of it. */
+export const noPostgres = programs === undefined && !process.env.CI && "Debian's PostgreSQL isn't installed";
 
 const nobody = 65534;
 

@@ -34,6 +34,9 @@ export interface Document {
   /** Reports at once a local update that is under way, as when one of the library's handlers saves the document. */
   flush?(): void;
 
+  /** Reports a change of `hash` for which the library has given no update. */
+  onDrift?(listener: () => void): void;
+
   /** Reports a change that the replicas' events don't account for, with its cause. It follows any update that holds it. */
   onUnrecorded(listener: (cause: string) => void): void;
 }

@@ -1,8 +1,10 @@
 import { randomUUID } from "node:crypto";
+import { setTimeout } from "node:timers/promises";
 import * as hocuspocus from "@hocuspocus/server";
 import type { beforeUnloadDocumentPayload, Extension, onLoadDocumentPayload, onStoreDocumentPayload } from "@hocuspocus/server";
 import type * as Y from "yjs";
 import type { Recorder } from "splitpoint-node";
+import { Outbox, pauseAfter } from "./outbox.js";
 import { sharePresence, type PresenceChannel } from "./presence.js";
 import type { Event, Replica, ReplicaOptions, Snapshot } from "./replica.js";
 import { recordUnder } from "./yjs.js";
@@ -11,8 +13,10 @@ export type { PresenceChannel };
 
 /** A room's way to the other servers that have it loaded. */
 export interface Channel {
-  send: (event: Event) => void;
-  close: () => void;
+  /** If it throws, or gives a promise that rejects, that is reported, and the event is sent again. */
+  send: (event: Event) => unknown;
+  /** Is called once the document is unloaded, and its events are sent. */
+  close: () => unknown;
 }
 
 export interface SplitpointOptions extends Pick<ReplicaOptions, "onError"> {
@@ -44,12 +48,19 @@ const isFromClient = (origin: unknown): boolean =>
 /** Hocuspocus schedules a store for an update of any other origin, and never unloads a document while one is due. */
 const peerOrigin = hasSources ? { source: "redis" } : "__hocuspocus__redis__origin__";
 
+type Storing = Pick<onStoreDocumentPayload, "document" | "documentName">;
+
+/** How long a server that stops waits for its events to be sent. */
+const lastSendingMs = 10_000;
+
 /** A Hocuspocus extension that loads, records and stores each document. */
 export class Splitpoint implements Extension {
   readonly #options: SplitpointOptions;
   readonly #replicas = new WeakMap<Y.Doc, Replica>();
   /** The documents that peers have changed since this server stored them. */
   readonly #overtaken = new WeakSet<Y.Doc>();
+  /** The channels of unloaded documents, until they are closed. */
+  readonly #closing = new Set<Promise<unknown>>();
 
   constructor(options: SplitpointOptions) {
     this.#options = options;
@@ -85,14 +96,36 @@ export class Splitpoint implements Extension {
     const channel = connect?.(room, (event) => {
       replica.receive(event);
     });
-    send = (event) => channel?.send(event);
+    const outbox = channel && new Outbox((event) => channel.send(event), this.#report);
+    send = (event) => outbox?.add(event);
     unsent.splice(0).forEach(send);
-    document.once("destroy", () => channel?.close());
+    document.once("destroy", () => {
+      if (outbox) this.#closeOnceSent(outbox, channel);
+    });
     // A document loads, and is edited, whatever becomes of its cursors.
     if (presence) void sharePresence(document.awareness, peerOrigin, (receive) => presence(room, receive), this.#report);
   }
 
-  async onStoreDocument({ document, documentName }: Pick<onStoreDocumentPayload, "document" | "documentName">): Promise<void> {
+  #closeOnceSent(outbox: Outbox, channel: Channel): void {
+    const closing = outbox.drained().then(() => channel.close()).catch(this.#report).finally(() => this.#closing.delete(closing));
+    this.#closing.add(closing);
+  }
+
+  /** Hocuspocus 4 keeps a document that it couldn't store. Hocuspocus 3 would end the process, so there it is tried until it succeeds. */
+  async onStoreDocument(payload: Storing): Promise<void> {
+    for (let failures = 1; ; failures++) {
+      try {
+        await this.#store(payload);
+        return;
+      } catch (error) {
+        if (hasSources) throw error;
+        if (failures === 1) this.#report(error);
+        await pauseAfter(failures);
+      }
+    }
+  }
+
+  async #store({ document, documentName }: Storing): Promise<void> {
     const replica = this.#replicas.get(document);
     if (!replica) return;
     this.#overtaken.delete(document);
@@ -102,7 +135,7 @@ export class Splitpoint implements Extension {
   /** This server's last store may have overwritten a peer's that held more. A failure must not keep the document loaded. */
   async beforeUnloadDocument(payload: beforeUnloadDocumentPayload): Promise<void> {
     if (!this.#overtaken.has(payload.document)) return;
-    await payload.document.saveMutex.runExclusive(() => this.onStoreDocument(payload)).catch(this.#report);
+    await payload.document.saveMutex.runExclusive(() => this.#store(payload)).catch(this.#report);
   }
 
   readonly #report = (error: unknown): void => {
@@ -111,6 +144,10 @@ export class Splitpoint implements Extension {
   };
 
   async onDestroy(): Promise<void> {
+    const patience = new AbortController();
+    const giveUp = () => { this.#report(new Error(`the server stops with unsent events in ${this.#closing.size} documents`)); };
+    await Promise.race([Promise.all(this.#closing), setTimeout(lastSendingMs, undefined, { signal: patience.signal }).then(giveUp)]);
+    patience.abort();
     await this.#options.recorder.close();
   }
 }

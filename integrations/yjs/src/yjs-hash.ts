@@ -70,6 +70,14 @@ export class YjsHash {
     }
   }
 
+  /** Takes in the texts that local transactions have split. Yjs spoils a surrogate pair there, though it may write nothing. */
+  updateSplits(transactions: Y.Transaction[]): void {
+    for (const struct of transactions.flatMap(({ _mergeStructs }) => _mergeStructs)) {
+      const { client, clock } = struct.id;
+      if (clock > 0 && struct instanceof Y.Item && struct.content instanceof Y.ContentString) this.#refreshAround(client, clock - 1, clock + 1);
+    }
+  }
+
   #forget(client: number, from: number, to: number): void {
     const { terms, contents } = this.#client(client);
     terms.clear(from, to, (_, term) => (this.#sum = subtract(this.#sum, term)));

@@ -50,6 +50,7 @@ class YjsDocument implements Document {
   #hash: YjsHash;
   readonly #updates = new Map<Y.Transaction, Uint8Array>();
   #listener: ((update: Uint8Array) => void) | undefined;
+  #driftListener: (() => void) | undefined;
   /**
    * What a replay has waiting: only what events left. The document also holds parts of clients' updates and of
    * the stored document. No event has held those, so they must not take effect in a peer's, or get into a snapshot.
@@ -165,9 +166,20 @@ class YjsDocument implements Document {
     this.#doc.on("update", (update, _origin, _doc, transaction) => {
       if (this.#isUnreported(transaction)) this.#updates.set(transaction, update);
     });
-    this.#doc.on("afterAllTransactions", () => {
-      if (this.#updates.size > 0) this.#report([...this.#updates.keys()], Y.mergeUpdates([...this.#updates.values()]));
+    this.#doc.on("afterAllTransactions", (_, transactions) => {
+      const local = transactions.filter((transaction) => !this.#applied.has(transaction));
+      if (this.#updates.size > 0) {
+        this.#report([...this.#updates.keys()], Y.mergeUpdates([...this.#updates.values()]), local);
+        return;
+      }
+      const earlier = this.hash();
+      this.#hash.updateSplits(local);
+      if (this.hash() !== earlier) this.#driftListener?.();
     });
+  }
+
+  onDrift(listener: () => void): void {
+    this.#driftListener = listener;
   }
 
   // Yjs has no update yet for a transaction under way. This one repeats all the document's deletions, which is harmless.
@@ -187,11 +199,12 @@ class YjsDocument implements Document {
     return !this.#applied.has(transaction) && !this.#flushed.has(transaction);
   }
 
-  #report(transactions: Y.Transaction[], update: Uint8Array): void {
+  #report(transactions: Y.Transaction[], update: Uint8Array, splitting = transactions): void {
     const { pendingStructs, pendingDs } = this.#doc.store;
     if (!pendingStructs && !pendingDs) this.#leftByEvents = noneWaiting;
     this.#updates.clear();
     this.#hash.update(transactions);
+    this.#hash.updateSplits(splitting);
     this.#listener?.(update);
   }
 

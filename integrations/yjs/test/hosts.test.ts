@@ -4,6 +4,7 @@ import { cpSync, mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } fr
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { mock, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { Hocuspocus } from "@hocuspocus/server";
 import { Splitpoint, type SplitpointOptions } from "../src/hocuspocus.js";
@@ -58,6 +59,7 @@ test("a load that a later hook fails closes its channel and its log", async () =
   const splitpoint = new Splitpoint({ recorder, server: "web", fetch: () => Promise.resolve(null), store: () => Promise.resolve(), connect });
   const hocuspocus = new Hocuspocus({ extensions: [splitpoint], onLoadDocument: () => Promise.reject(new Error("forbidden")) });
   await assert.rejects(hocuspocus.openDirectConnection("notes"), /forbidden/);
+  await setImmediate();
   assert.deepEqual([close.mock.callCount(), lines.all.at(-1)?.end], [1, true]);
 });
 
@@ -74,4 +76,21 @@ test("a document loads though its cursors can't be shared, and a bad message is 
     await (await new Hocuspocus({ extensions: [splitpoint] }).openDirectConnection("notes")).disconnect();
   }
   assert.match(errors.join("\n"), /^no Redis\nnot sent\n.*JSON.*$/);
+});
+
+test("events that couldn't be sent are sent again, also after their document is unloaded, and the channel closes last", async () => {
+  const [errors, calls] = [[] as string[], [] as (number | string)[]];
+  let failures = 3;
+  const send = ({ seq }: { seq: number }) => {
+    if (failures-- === 3) throw new Error("refused");
+    return failures >= 0 ? Promise.reject(new Error("full")) : calls.push(seq);
+  };
+  const connect = () => ({ send, close: () => Promise.reject(new Error(`closed after ${String(calls.push("close"))}`)) });
+  const recorder = Object.assign(new Lines(), { close: () => Promise.resolve() }) as unknown as Recorder;
+  const splitpoint = new Splitpoint({ recorder, server: "web", fetch: () => Promise.resolve(null), store: () => Promise.resolve(), connect, onError: ({ message }) => errors.push(message) });
+  const connection = await new Hocuspocus({ extensions: [splitpoint] }).openDirectConnection("notes");
+  for (const letter of "abc") await connection.transact((document) => { document.getText("text").insert(0, letter); });
+  await connection.disconnect();
+  await splitpoint.onDestroy();
+  assert.deepEqual([calls, errors.length], [[1, 2, 3, "close"], 2]);
 });

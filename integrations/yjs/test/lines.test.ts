@@ -156,3 +156,16 @@ test("a snapshot that finds a change logs it", (t) => {
   t.mock.timers.tick(2 * 60 * 60 * 1000);
   assert.match(JSON.stringify(recorder.all.at(-1)), /"check":.*"drifted"/);
 });
+
+test("a snapshot that is put off by a backlog is taken once that has gone", () => {
+  let hasRoom = false;
+  const lines = Object.assign(new Lines(), { canSpare: () => hasRoom });
+  const text = (join(lines, "room", [1])[0] as Member).doc.getText("text");
+  const snapshotsIn = (edits: number) => {
+    for (let n = 0; n < edits; n++) text.insert(0, "x");
+    return lines.all.splice(0).filter(({ whole }) => whole.state !== undefined).length;
+  };
+  assert.equal(snapshotsIn(150), 1);
+  hasRoom = true;
+  assert.equal(snapshotsIn(2), 1);
+});

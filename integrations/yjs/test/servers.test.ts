@@ -1,6 +1,6 @@
 // Real Hocuspocus servers and clients, on a running cluster.
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { cpSync, existsSync, mkdirSync, mkdtempSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
@@ -111,16 +111,44 @@ function installGuide(hocuspocus: string): string {
   return app;
 }
 
-const noRedis = spawnSync("redis-server", ["--version"]).status !== 0 && "redis-server isn't installed";
+/** CI skips nothing, and fails for want of it. */
+const noRedis = spawnSync("redis-server", ["--version"]).status !== 0 && !process.env.CI && "redis-server isn't installed";
 
-// It comes before the tests that kill a recorder, after which no room with unlisted members agrees.
-test("the guide's servers, on Hocuspocus 3 and 4 and a real Redis, share edits and cursors, and agree", { ...patience, skip: noRedis }, async (t) => {
-  const socket = join(folder, "redis"); // a socket's path must be short
-  const redis = spawn("redis-server", ["--port", "0", "--unixsocket", socket, "--save", "", "--dir", folder], { stdio: "ignore" });
+/** Starts a Redis, and gives ways to command it and to start the guide's server on it. */
+async function startRedis(t: TestContext) {
+  const dir = mkdtempSync(join(folder, "r")); // a socket's path must be short
+  const socket = join(dir, "s");
+  const redis = spawn("redis-server", ["--port", "0", "--unixsocket", socket, "--save", "", "--dir", dir], { stdio: "ignore" });
+  await once(redis, "spawn");
   stopping.push(() => (redis.kill(), once(redis, "close")));
   await until(() => existsSync(socket));
-  const [three, four] = [installGuide("hocuspocus-3"), installGuide("@hocuspocus/server")];
+  const command = (words: string) => execFileSync("redis-cli", ["-s", socket, ...words.split(" ")], { encoding: "utf8" });
   const run = (name: string, app: string) => start(t, ["server.mjs"], { SERVER_NAME: name, PORT: "0", REDIS_URL: socket, XDG_STATE_HOME: app, PATH: folder }, app);
+  return { command, run };
+}
+
+// These two come before the tests that kill a recorder, after which no room with unlisted members agrees.
+test("the guide's servers outlast a Redis that turns down reads and writes, and then catch up", { ...patience, skip: noRedis }, async (t) => {
+  const { command, run } = await startRedis(t);
+  const servers = await Promise.all([run("three", installGuide("hocuspocus-3")), run("four", installGuide("@hocuspocus/server"))]);
+  const users = await Promise.all(servers.map((server) => open(t, server, "outage")));
+  const timesTurnedDown = (name: string) => Number(new RegExp(`^cmdstat_${name}:.*rejected_calls=(\\d+)`, "m").exec(command("info commandstats"))?.[1]);
+  command("config set maxmemory 1");
+  command("acl setuser default -xread");
+  command("client kill type normal");
+  await Promise.all(users.map(({ type }, n) => type(`from ${n}, in the outage. `)));
+  await until(() => ["xadd", "xread", "hset"].every((name) => timesTurnedDown(name) >= 2));
+  command("config set maxmemory 0");
+  command("acl setuser default +xread");
+  await Promise.all(users.map(({ type }) => type("after it. ")));
+  await until(() => new Set(users.map(({ text }) => text.toJSON())).size === 1);
+  await Promise.all(servers.map(({ stop }) => stop("SIGTERM")));
+  assert.equal(brief(bisect("outage", source)), "agree");
+});
+
+test("the guide's servers, on Hocuspocus 3 and 4 and a real Redis, share edits and cursors, and agree", { ...patience, skip: noRedis }, async (t) => {
+  const { run } = await startRedis(t);
+  const [three, four] = [installGuide("hocuspocus-3"), installGuide("@hocuspocus/server")];
   const servers = await Promise.all([run("old", three), run("new", four), run("late", four)]);
 
   const users: Awaited<ReturnType<typeof open>>[] = [];

@@ -1,7 +1,7 @@
 // Replicas through `splitpoint record` to `splitpoint bisect`.
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { gunzipSync } from "node:zlib";
 import * as decoding from "lib0/decoding";
 import * as encoding from "lib0/encoding";
@@ -363,4 +363,63 @@ test("the members are listed again when lines may have been lost", () => {
   lines.length = 0;
   for (const listener of lossListeners) listener();
   assert.match(lines.join(), /"members":\["a","c"\]/);
+});
+
+test("a log that opens during a backlog gets its snapshot, and a fault that a later write hides is named", async () => {
+  const report = await verdictOn("backlog", (recorder) => {
+    const backlog = mock.method(recorder, "canSpare", () => false);
+    const members = join(recorder, "backlog", [1, 2]);
+    const [a, b] = members as [Member, Member];
+    a.doc.getText("text").insert(0, "hello");
+    settle(members);
+    backlog.mock.restore();
+    b.doc.getMap("map").set("due", new Date(0));
+    a.doc.getText("text").insert(0, "y");
+    b.doc.getMap("map").set("due", 0);
+    settle(members);
+  });
+  assert.deepEqual([brief(report), report.culprit?.id], ["split misapplied b", "b:1"]);
+});
+
+test("an edit that only spoils an emoji is a drift, and no fault of the next event", async () => {
+  const report = await verdictOn("spoilt", (recorder) => {
+    const members = join(recorder, "spoilt", [1, 2]);
+    const [a, b] = members.map(({ doc }) => doc.getText("text")) as [Y.Text, Y.Text];
+    a.insert(0, "hi \u{1F600}");
+    settle(members);
+    b.format(0, 4, { bold: null });
+    a.insert(5, "!");
+    settle(members);
+  });
+  assert.equal(brief(report), "split drift b");
+});
+
+test("an edit that spoils an emoji away from what it writes is the one that is named", async () => {
+  const report = await verdictOn("spoilt beside", (recorder) => {
+    const members = join(recorder, "spoilt beside", [1, 2]);
+    const [a, b] = members as [Member, Member];
+    a.doc.getText("text").insert(0, "hi \u{1F600}");
+    settle(members);
+    b.doc.transact(() => {
+      b.doc.getText("text").format(0, 4, { bold: null });
+      b.doc.getMap("map").set("k", 1);
+    });
+    settle(members);
+    a.doc.getText("text").insert(5, "!");
+    settle(members);
+  });
+  assert.deepEqual([brief(report), report.culprit?.id], ["split misapplied b", "b:1"]);
+});
+
+test("the last replica to leave may list no members", async () => {
+  const report = await verdictOn("nobody", (recorder) => {
+    const members = join(recorder, "nobody", [1, 2]);
+    members[0]?.doc.getText("text").insert(0, "hello");
+    settle(members);
+    for (const [n, { replica }] of members.entries()) {
+      replica.setMembers(n === 0 ? ["b"] : []);
+      replica.close();
+    }
+  });
+  assert.equal(brief(report), "agree");
 });

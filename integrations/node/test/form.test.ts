@@ -1,10 +1,11 @@
-// The order of fields, which records sort.
+// What JSON with sorted fields loses of an event's inputs.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Log } from "../src/index.js";
 import { toJSON } from "../src/json.js";
-import { orderOf, restoreOrder } from "../src/order.js";
+import { orderOf, restoreOrder } from "../src/form.js";
 import { randomFrom, type Random } from "./random.js";
+import { members } from "./members.js";
 import { password } from "./password.js";
 import { newRoom } from "./rig.js";
 
@@ -27,17 +28,17 @@ test("any value gets its order back", () => {
   for (let seed = 1; seed <= 3000; seed++) {
     const value = randomValue(randomFrom(seed));
     const recorded = sorted(value);
-    assert.equal(orderOf(recorded), "", `seed ${seed}`);
+    assert.deepEqual(orderOf(recorded), [], `seed ${seed}`);
     restoreOrder(recorded, orderOf(value));
     assert.equal(JSON.stringify(recorded), JSON.stringify(value), `seed ${seed}`);
   }
 });
 
 test("a damaged order loses no field", () => {
-  const [hash = ""] = orderOf({ b: 1, a: 2 }).split(":");
+  const [hash = ""] = orderOf({ b: 1, a: 2 }).join().split(":");
   for (const order of [hash, ":", `${hash}:`, `${hash}:0.0`, `${hash}:9.-1`, `${hash}:1.0.2`, `${hash}:,,`]) {
     const value = { a: 2, b: 1 };
-    restoreOrder(value, order);
+    restoreOrder(value, [order]);
     assert.deepEqual(value, { a: 2, b: 1 });
   }
 });
@@ -65,6 +66,32 @@ test("sound replicas that hold fields in two orders are disputed, whichever has 
     await room.recorder.close();
     assert.equal(room.verdict("password.js"), "split disputed o:1");
   }
+});
+
+/** Gives the verdict on two replicas that make a key, and then apply two events in opposite orders. */
+async function judgeMembers(name: string, made: string, joining: object[], fault = ""): Promise<string> {
+  const room = newRoom(name);
+  for (const replica of ["p", "q"]) {
+    const state = {};
+    const log = new Log(room.recorder, { room: name, replica, state: () => state });
+    log.apply({ id: "x:1", payload: { made } }, members);
+    const events = joining.map((payload, n) => ({ id: `o${n}:1`, parents: ["x:1"], payload }));
+    for (const event of replica === "p" ? events : events.reverse()) {
+      log.apply(event, (_, state) => { members(`${replica} ${event.id}` === fault ? { ...event, payload: { tag: "z" } } : event, state); });
+    }
+  }
+  await room.recorder.close();
+  assert.deepEqual(room.errors, []);
+  return room.verdict("members.js");
+}
+
+test("a field that is undefined, and an object that inherits nothing, blame nobody", async () => {
+  assert.equal(await judgeMembers("undefined", "object", [{ name: "ann" }, { name: "bob", color: "red" }]), "agree");
+  assert.equal(await judgeMembers("bare", "bare", [{ tag: "constructor" }, { tag: "constructor" }]), "agree");
+});
+
+test("an undefined field that makes no difference casts no doubt", async () => {
+  assert.equal(await judgeMembers("unused", "object", [{ tag: "a", name: undefined }, { tag: "b" }], "q o0:1"), "split misapplied q o0:1");
 });
 
 test("a negative zero keeps its sign", () => {

@@ -1,8 +1,12 @@
-// Records sort each object's fields. An order says how they stood on the replica, so that a replay can put them back.
+// A record has an event's inputs as JSON with sorted fields. Their form is some words that say what else a replay needs.
 //
-// It has a word for each set of names that wasn't sorted, such as `1x9k2f:1.0.2`: a hash of the names, and the place of each
-// among the sorted ones. If objects with the same names differ in order, the word has each one's places in turn, joined by commas.
-// Names such as "7" are left out, since JavaScript always has those first.
+//   1x9k2f:1.0.2   Objects whose names have this hash held them in this order, each by its place among the sorted ones.
+//                  If such objects differ in order, the word has each one's places in turn, joined by commas.
+//   1x9k2f+ZHVl    One with such names also had a field of this name, in base64url, that was undefined.
+//   @              The instances of classes were recorded as objects, but for those that the next words give.
+//   @3k1p0z        A field whose name has this hash held one that was recorded as a text, a number or a list.
+//
+// Names such as "7" are left out of a hash and an order, since JavaScript always has those first.
 
 interface Shape {
   hash: string;
@@ -52,7 +56,7 @@ function shapeOf(names: string[]): Shape {
 
 type Fields = Record<string, unknown>;
 
-/** Visits the objects that have several fields, in the same turn whatever their order. A visit may change that order. */
+/** Visits the objects in the same turn, whatever the order of their fields. A visit may change that order. */
 function eachObject(value: unknown, visit: (shape: Shape, object: Fields, names: string[]) => void): void {
   if (typeof value !== "object" || value === null) return;
   if (Array.isArray(value)) {
@@ -60,13 +64,13 @@ function eachObject(value: unknown, visit: (shape: Shape, object: Fields, names:
     return;
   }
   const names = Object.keys(value);
-  const shape = names.length > 1 ? shapeOf(names) : undefined;
-  if (shape) visit(shape, value as Fields, names);
-  for (const name of shape?.asRecorded ?? names) eachObject((value as Fields)[name], visit);
+  const shape = shapeOf(names);
+  visit(shape, value as Fields, names);
+  for (const name of shape.asRecorded) eachObject((value as Fields)[name], visit);
 }
 
-/** Gives the order of the fields in a value that was parsed from JSON. */
-export function orderOf(value: unknown): string {
+/** Gives the words for the order of fields in a value that was parsed from JSON. */
+export function orderOf(value: unknown): string[] {
   const turns = new Map<string, string[]>();
   eachObject(value, ({ hash, places }) => {
     const earlier = turns.get(hash);
@@ -78,29 +82,57 @@ export function orderOf(value: unknown): string {
     const places = all.every((each) => each === all[0]) ? all[0] : all.join();
     if (places) words.push(`${hash}:${places}`);
   }
-  return words.join(" ");
+  return words;
 }
 
 /**
  * Puts a recorded value's fields back in their order. It moves them from where they are, and not from where they would be
  * if sorted. So a debugger that shuffles them, to see whether their order matters, still gets another order each time.
  */
-export function restoreOrder(value: unknown, order: string): void {
-  if (order === "") return;
-  const turns = new Map(order.split(" ").map((word) => word.split(":")).map(([hash, places = ""]) => [hash, { all: places.split(","), taken: 0 }]));
+export function restoreOrder(value: unknown, form: string[]): void {
+  const turns = new Map(wordsWith(":", form).map(([hash, places = ""]) => [hash, { all: places.split(","), taken: 0 }]));
+  if (turns.size === 0) return;
   eachObject(value, ({ hash }, object, all) => {
     const turn = turns.get(hash);
     const places = turn?.all[turn.taken++ % turn.all.length]?.split(".");
     const names = all.filter((name) => !isIndex(name));
-    if (places?.length === names.length) rearrange(object, places.flatMap((place) => names[parseInt(place, 36)] ?? []));
+    if (places?.length !== names.length) return;
+    for (const name of places.flatMap((place) => names[parseInt(place, 36)] ?? [])) putLast(object, name, object[name]);
   });
 }
 
-/** Moves each of some fields to the end. */
-export function rearrange(object: Fields, names: string[]): void {
-  for (const name of names) {
-    const value = object[name];
-    Reflect.deleteProperty(object, name);
-    Object.defineProperty(object, name, { value, writable: true, enumerable: true, configurable: true }); // the name may be __proto__
-  }
+const wordsWith = (sign: string, form: string[]): string[][] => form.filter((word) => word.includes(sign)).map((word) => word.split(sign));
+
+function putLast(object: Fields, name: string, value: unknown): void {
+  Reflect.deleteProperty(object, name);
+  Object.defineProperty(object, name, { value, writable: true, enumerable: true, configurable: true }); // the name may be __proto__
 }
+
+/** Gives the words for an object's undefined fields. */
+export function undefinedIn(object: Fields): string[] {
+  const names = Object.keys(object);
+  const lost = names.filter((name) => object[name] === undefined);
+  if (lost.length === 0) return [];
+  const { hash } = shapeOf(names.filter((name) => object[name] !== undefined));
+  return lost.map((name) => `${hash}+${Buffer.from(name).toString("base64url")}`);
+}
+
+export const hasUndefined = (form: string[]): boolean => form.some((word) => word.includes("+"));
+
+/** Puts those back, in each object that has the same other fields. */
+export function restoreUndefined(value: unknown, form: string[]): void {
+  const lost = new Map<string, string[]>();
+  for (const [hash = "", name = ""] of wordsWith("+", form)) {
+    if (!lost.has(hash)) lost.set(hash, []);
+    lost.get(hash)?.push(Buffer.from(name, "base64url").toString());
+  }
+  if (lost.size === 0) return;
+  eachObject(value, ({ hash }, object) => {
+    for (const name of lost.get(hash) ?? []) if (!Object.hasOwn(object, name)) putLast(object, name, undefined);
+  });
+}
+
+export const instancesWord = "@";
+
+/** The field of a key's value or a payload has no name, and a list's elements have that of the list. */
+export const instanceAt = (field: string): string => instancesWord + hashOf([field]);

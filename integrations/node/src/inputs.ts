@@ -1,0 +1,23 @@
+export type Holder = Record<string, unknown>;
+
+/** What a reducer is given for an event. */
+export interface Inputs {
+  payload: unknown;
+  before: Holder;
+}
+
+/** Visits each value in them, after all that it holds, with the name of the field that it is or lies in. A visit may replace it. */
+export function eachValue(inputs: Inputs, visit: (holder: Holder, key: string, field: string) => void): void {
+  const below = (holder: Holder, key: string, field: string): void => {
+    const value = holder[key];
+    if (typeof value === "object" && value !== null) for (const name of Object.keys(value)) below(value as Holder, name, Array.isArray(value) ? field : name);
+    visit(holder, key, field);
+  };
+  below(inputs as unknown as Holder, "payload", "");
+  for (const key of Object.keys(inputs.before)) below(inputs.before, key, "");
+}
+
+/** The key may be `__proto__`, or have a getter. */
+export function replace(holder: Holder, key: string, value: unknown): void {
+  Object.defineProperty(holder, key, { value, writable: true, enumerable: true, configurable: true });
+}
