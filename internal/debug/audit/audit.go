@@ -82,7 +82,7 @@ func Records(ctx context.Context, src source.Source, room string) (records uint6
 		var found []source.Missing
 		for _, p := range pages {
 			if found = append(found, p.flaws...); len(p.flaws) == 0 {
-				records += uint64(p.To-p.From) + 1
+				records += uint64(p.To + 1 - p.From)
 			}
 		}
 		if rearranged, err := source.Rearranged(ctx, src, room, log, found); err != nil {
@@ -121,7 +121,11 @@ func (p *page) read(ctx context.Context, src source.Source, room string) (err er
 // readFrom takes as much of the page as one read gives, and returns where to go on.
 func (p *page) readFrom(ctx context.Context, src source.Source, room string, from history.Pos) (history.Pos, error) {
 	spans, err := src.Read(ctx, room, []source.Range{{Replica: p.Replica, From: from, To: p.To}})
-	if missing := new(source.MissingError); errors.As(err, &missing) {
+	if missing := new(source.MissingError); errors.As(err, &missing) && len(missing.Missing) > 0 {
+		if m := missing.Missing[0]; m.Reason == source.Expired && m.To >= from { // since the head was read, so the page now begins after it
+			p.From = min(m.To, p.To) + 1
+			return p.From, nil
+		}
 		p.flaws = missing.Missing
 		return from, nil
 	} else if err != nil {
@@ -160,6 +164,10 @@ func link(room string, log source.Log, pages []page) {
 	last, chain, known := history.Pos(0), history.ChainStart(room, log.Replica), true
 	for i := range pages {
 		p := &pages[i]
+		if p.From > p.To { // it has expired
+			known = false
+			continue
+		}
 		if len(p.flaws) == 0 && ((known && p.From == last+1 && p.prev != chain) || (p.To == log.End && p.chain != log.Chain)) {
 			p.breaks()
 		}

@@ -74,3 +74,29 @@ func TestAChangedRecordIsFound(t *testing.T) {
 		}
 	}
 }
+
+// expiring lets a log's start go once its head has been read.
+type expiring struct {
+	*memory.Source
+	through history.Pos
+}
+
+func (e expiring) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
+	e.Expire(room, "a", e.through)
+	return tampered{e.Source, pageSize + 3000, false}.Read(ctx, room, ranges)
+}
+
+func TestRecordsThatExpireMeanwhileAreNoFlawAndHideNone(t *testing.T) {
+	for _, c := range []struct{ end, through history.Pos }{{5000, 2048}, {5000, 5000}, {pageSize + 2000, pageSize + 1024}, {pageSize + 4000, pageSize + 1024}} {
+		src := new(memory.Source)
+		for pos := history.Pos(1); pos <= c.end; pos++ {
+			if err := src.Append("r", "a", history.Record{Pos: pos, ID: history.ID{Origin: "a", Seq: uint64(pos)}, Payload: []byte("1")}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		sound, flaws, err := Records(t.Context(), expiring{src, c.through}, "r")
+		if isChanged := c.end > pageSize+3000; isChanged && (len(flaws) != 1 || flaws[0].Reason != source.Chain) || !isChanged && (len(flaws) > 0 || sound != uint64(c.end-c.through)) || err != nil {
+			t.Errorf("%+v: %d records, %v, %v", c, sound, flaws, err)
+		}
+	}
+}
