@@ -29,9 +29,12 @@ func (x Result) failed(status Status) Result {
 }
 
 // Asks reports whether the event needs a key that it wasn't given. The outcome is then unknown, until Replayer.Fetch has gone on from it.
-func (x Result) Asks() bool {
+func (x Result) Asks() bool { return x.Lacked() || !x.settled && x.said.unwatched }
+
+// Lacked is Asks, unless the reducer only can't tell.
+func (x Result) Lacked() bool {
 	isGuess := x.said.beyond && x.said.threw // which says nothing of other keys, unless it names them
-	return !x.settled && (len(x.said.others) > 0 || x.said.unwatched || !isGuess && (x.said.beyond || x.said.reached))
+	return !x.settled && (len(x.said.others) > 0 || !isGuess && (x.said.beyond || x.said.reached))
 }
 
 // HadEnough reports whether more keys could have made no difference: it had them all, or the reducer vouches for that.
