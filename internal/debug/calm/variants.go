@@ -1,7 +1,9 @@
 package calm
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -42,6 +44,7 @@ func (c *comparison) match(at cursor, dot history.Dot, variant uint64) (number i
 		c.oweOriginal(int(number))
 	}
 	if isAnother {
+		c.hasVaried = true
 		known.owed = [...]uint64{variant, known.owed[0]}
 		c.replays.records = append(c.replays.records, c.recordAt(at, &c.replays.space))
 	}
@@ -65,6 +68,9 @@ func (c *comparison) recordAt(at cursor, in *space) record {
 	copied := record{
 		id: history.ID{Origin: c.origins.ID(c.dot(e.OutlineDot)).Origin, Seq: e.Seq}, build: in.copyString(c.extraAt(at).Build),
 		payload: in.copy(o.Bytes(e.Payload)), changes: in.newChanges(len(o.KeysOf(e))),
+	}
+	if build := cmp.Or(copied.build, history.DefaultBuild); !slices.Contains(c.copiedBuilds, build) {
+		c.copiedBuilds = append(c.copiedBuilds, strings.Clone(build))
 	}
 	if c.expecting != nil {
 		copied.rules = c.expecting.inForce

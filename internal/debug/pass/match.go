@@ -40,6 +40,7 @@ type event struct {
 	next         int32 // its first edge, from 1
 	applied      bool
 	differs      bool // not all its records are the same
+	sampled      bool // they are, and it is replayed all the same
 	odd          bool // or have the same keys, or the same payload
 	untied       bool
 	blocked      bool

@@ -36,6 +36,7 @@ func (p *Pass) screen(t *table) error {
 	t.seen = cleared(t.seen, entries)
 	unsettled := p.unsettled()
 	var suspects []*judge.Step
+	onlySamples := true
 	contested := map[history.Dot]bool{} // events with two outcomes from the same inputs
 	for i, l := range p.lanes {
 		r, stamp := &t.rows[i], int32(len(p.lanes)+i+1)
@@ -66,7 +67,8 @@ func (p *Pass) screen(t *table) error {
 			}
 			if !e.applied {
 				e.applied, p.Examined = true, p.Examined+1
-				e.differs = e.differs || p.opt.ReplayTwins || p.opt.Growing && p.Examined%sampleEvery == 1
+				e.sampled = !e.differs && p.opt.Growing && p.Examined%sampleEvery == 1
+				e.differs = e.differs || p.opt.ReplayTwins || e.sampled
 			}
 			if e.differs {
 				known, differs := t.seen.put(mix(inputs, 6), outputs)
@@ -74,7 +76,7 @@ func (p *Pass) screen(t *table) error {
 					contested[step.Dot] = true
 				}
 				if marked = marked || differs; !known && e.uncleared && !step.Sound {
-					suspects = append(suspects, step)
+					suspects, onlySamples = append(suspects, step), onlySamples && e.sampled
 				}
 			}
 			if marked || len(keys) > 1 {
@@ -83,7 +85,7 @@ func (p *Pass) screen(t *table) error {
 			}
 		}
 	}
-	if err := p.verify(suspects); err != nil {
+	if err := p.verify(suspects, onlySamples); err != nil {
 		return err
 	}
 	p.scoreReducer(suspects, contested)
@@ -157,7 +159,7 @@ func (t *table) root(id int32) int32 {
 }
 
 // verify replays some steps' records, and notes in each whether it is sound or wrong.
-func (p *Pass) verify(suspects []*judge.Step) error {
+func (p *Pass) verify(suspects []*judge.Step, onlySamples bool) error {
 	if len(suspects) == 0 {
 		return nil
 	}
@@ -174,6 +176,11 @@ func (p *Pass) verify(suspects []*judge.Step) error {
 	shares := (len(suspects) + share - 1) / share
 	err := p.each(shares, p.replayWidth(shares), (*Pass).replayWorker, func(w *worker, task int) error {
 		from, to := task*share, min((task+1)*share, len(suspects))
+		replayer := w.replayer
+		if onlySamples {
+			replayer = replayer.ForSamples()
+			defer func() { w.replayer.Count(replayer.Calls()) }()
+		}
 		entries := make([]*timeline.Entry, 0, min(to-from, replay.Seats))
 		for ; from < to; from += len(entries) {
 			entries = entries[:0]
@@ -184,7 +191,7 @@ func (p *Pass) verify(suspects []*judge.Step) error {
 				}
 				entries = append(entries, e)
 			}
-			if err := w.replayer.VerifyAll(entries, verdicts[from:]); err != nil {
+			if err := replayer.VerifyAll(entries, verdicts[from:]); err != nil {
 				return err
 			}
 		}

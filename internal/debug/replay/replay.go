@@ -54,6 +54,7 @@ type Replayer struct {
 	*memory
 	calls   atomic.Int64
 	repeats bool                     // its calls are reducer.Event.Repeated
+	samples bool                     // see ForSamples
 	await   func(*reducer.Call) bool // nil, except in a task of Together
 }
 
@@ -66,6 +67,7 @@ type memory struct {
 
 	skipsIdleRepeats bool
 	skippedARepeat   atomic.Bool
+	stoodIn          atomic.Bool
 
 	mu       sync.Mutex // for all work on whole states, since each is worked out from the one before
 	outcomes outcomeCache
@@ -354,6 +356,7 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 	r.calls.Add(1)
 	event := eventOf(e)
 	event.Repeated = r.repeats
+	r.noteBuild(event.Build)
 	if reach != nil {
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
 		event.Reached, event.Unwatched, event.Others = &reach.reached, &reach.unwatched, &reach.others

@@ -252,6 +252,7 @@ func (r *Replayer) send(l *loaded, more ...reducer.Event) ([]hashes, error) {
 		return nil, nil
 	}
 	r.calls.Add(int64(len(events)))
+	r.noteBuild(events[0].Build) // a held state is of one build
 	events[0].Ordered = &r.shelf.ordered
 	given, err := l.Apply(events...)
 	own := reducer.OwnHashes(l.Held)

@@ -33,7 +33,7 @@ func (r *Replayer) Together(tasks int, do func(r *Replayer, seat, task int)) {
 	var waiting []func() (*reducer.Call, bool)
 	for seat := range min(tasks, Seats) {
 		resume, stop := iter.Pull(func(yield func(*reducer.Call) bool) {
-			seated := &Replayer{memory: r.memory, await: yield}
+			seated := &Replayer{memory: r.memory, await: yield, samples: r.samples}
 			for begun < tasks {
 				begun++
 				do(seated, seat, begun-1)

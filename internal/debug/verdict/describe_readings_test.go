@@ -107,10 +107,7 @@ func TestAReportSaysThatItRestsOnAnotherReducersMarks(t *testing.T) {
 }
 
 // Either the replicas run the sweeper's reducer and nothing went wrong, or they run the query's and b got an event wrong.
-// The records, the marks and both reducers are the same, so the marks are right in one past and --exhaustive in the other.
-//
-// Limit: Records that an earlier sweeper's reducer reproduced, and that ended equal, aren't replayed under yours. A note says so,
-// under `--verbose`. What to do: add `--exhaustive`.
+// The records are the same, and neither reducer is known to be their build's. So the marks of one say nothing under the other.
 func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 	overwrites := func(event reducer.Event, state reducer.State) error {
 		if words(event)[0] == "k<1" {
@@ -137,9 +134,7 @@ func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 
 		src, q := p.capture(), verdict.Query{Reducer: reducer.Func("overwrites", overwrites)}
 		sweep(t, visit.NewSweeper(src, src, reducer.Func("keeps the greatest", compute)))
-		Equal(t, "swept", gist(ask(t, src, q)), "agree")
-		notes := strings.Join(ask(t, src, q).Notes, " ")
-		Equal(t, "it says what it assumes", strings.Contains(notes, "assumed to hold no split under this one: --exhaustive"), true)
+		Equal(t, "swept", gist(ask(t, src, q)), "misapplied a:1 on b [k] healed unwitnessed")
 		Equal(t, "the replicas end equal", a.hash(), b.hash())
 		q.Exhaustive = true
 		Equal(t, "exhaustive", gist(ask(t, src, q)), "misapplied a:1 on b [k] healed unwitnessed")

@@ -88,6 +88,9 @@ func (w *Watch) Resume(p *pass.Pass, work func(from *marks.Snapshot) error) erro
 	return err
 }
 
+// HasStoodIn is replay.Replayer.HasStoodIn, for this visit.
+func (w *Watch) HasStoodIn() bool { return w.in.replayer.HasStoodIn() }
+
 // SettlePrelude decides all the finds of a log's prelude, so that it can be stored.
 func (w *Watch) SettlePrelude(l *timeline.Log) error { return w.in.input().Settle(l, facts.AnyFind) }
 
