@@ -109,17 +109,11 @@ func TestAReportSaysThatItRestsOnAnotherReducersMarks(t *testing.T) {
 // Either the replicas run the sweeper's reducer and nothing went wrong, or they run the query's and b got an event wrong.
 // The records are the same, and neither reducer is known to be their build's. So the marks of one say nothing under the other.
 func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
-	overwrites := func(event reducer.Event, state reducer.State) error {
-		if words(event)[0] == "k<1" {
-			event.Payload = []byte(`"k=1"`)
-		}
-		return compute(event, state)
-	}
 	var twins []string
 	for _, faulty := range []bool{false, true} {
 		p, a, b := newPlay()
 		if faulty {
-			p.rule = overwrites
+			p.rule = overwritesWithOne
 		}
 		run(40, "n+1", a, b)
 		low, high := a.make("k<1"), b.make("k<2")
@@ -132,7 +126,7 @@ func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 		twins = append(twins, linesOf(p))
 		Equal(t, "under the replicas' own reducer, it agrees", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome == report.Agree, !faulty)
 
-		src, q := p.capture(), verdict.Query{Reducer: reducer.Func("overwrites", overwrites)}
+		src, q := p.capture(), verdict.Query{Reducer: reducer.Func("overwrites", overwritesWithOne)}
 		sweep(t, visit.NewSweeper(src, src, reducer.Func("keeps the greatest", compute)))
 		Equal(t, "swept", gist(ask(t, src, q)), "misapplied a:1 on b [k] healed unwitnessed")
 		Equal(t, "the replicas end equal", a.hash(), b.hash())

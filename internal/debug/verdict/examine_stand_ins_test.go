@@ -9,15 +9,17 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
+// overwritesWithOne is compute, but takes "k<1" for "k=1".
+func overwritesWithOne(event reducer.Event, state reducer.State) error {
+	if words(event)[0] == "k<1" {
+		event.Payload = []byte(`"k=1"`)
+	}
+	return compute(event, state)
+}
+
 // The replicas go from build v1 to v2, and their sweeper follows a little later.
 func TestAQueryReplaysOnlyWhatAnotherReducerClearedForABuildNotItsOwn(t *testing.T) {
 	const each, lag = 1000, 20
-	overwrites := func(event reducer.Event, state reducer.State) error {
-		if words(event)[0] == "k<1" {
-			event.Payload = []byte(`"k=1"`)
-		}
-		return compute(event, state)
-	}
 	p, a, b := newPlay()
 	src := p.capture()
 	goOn := func(rounds int, build, sweeper string) {
@@ -48,7 +50,7 @@ func TestAQueryReplaysOnlyWhatAnotherReducerClearedForABuildNotItsOwn(t *testing
 	if alike.Replayed < 2*lag || alike.Replayed > each/2 {
 		t.Errorf("it has replayed %d records, for %d events that v1 cleared for v2", alike.Replayed, 2*lag)
 	}
-	other := ask(t, src, verdict.Query{Reducer: reducer.Func("v2", overwrites)})
+	other := ask(t, src, verdict.Query{Reducer: reducer.Func("v2", overwritesWithOne)})
 	Equal(t, "that of one which doesn't", gist(other), "misapplied a:1001 on b [k] healed unwitnessed")
 }
 
@@ -63,4 +65,18 @@ func TestAQueryReplaysNothingForEventsThatAllRecordedAlike(t *testing.T) {
 	if own, other := read(p.reducer().Name()), read("another name"); other > 2*own {
 		t.Errorf("it reads %d bytes, and %d under the sweeper's own name", other, own)
 	}
+}
+
+func TestOpenBugAReducerThatKeepsItsNameReplaysWhatItsFormerSelfCleared(t *testing.T) {
+	OpenBug(t, "reducer-that-keeps-its-name-inherits-the-marks")
+	p, a, b := newPlay()
+	low, high := a.make("k<1"), b.make("k<2")
+	a.apply(high)
+	b.apply(low)
+	run(40, "n+1", a, b)
+	src, q := p.capture(), verdict.Query{Reducer: reducer.Func(p.reducer().Name(), overwritesWithOne)}
+	p.sweep(t, src)
+	swept := gist(ask(t, src, q))
+	q.Exhaustive = true
+	Equal(t, "the answer", swept, gist(ask(t, src, q)))
 }

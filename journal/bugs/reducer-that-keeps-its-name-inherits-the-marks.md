@@ -1,0 +1,13 @@
+# A reducer that changes and keeps its name inherits the marks
+
+**Open.** It is what [the fix for reducers of another name](marks-of-a-stand-in-reducer-hide-a-split.md) leaves.
+
+**How it shows.** The code behind a command changes. Records that the old code had cleared, and that ended equal, aren't replayed under the new. So `bisect` can agree where `--exhaustive` names a healed split that no two hashes witness.
+
+**Cause.** Nothing but its name, and the exam, tells one reducer from another. A command doesn't say which code it runs.
+
+**What was weighed.** A sample of the clearing replays in the exam would catch only gross changes. To replay under the same name too would cost every page what an unswept room does: 561 ms in place of 10 for 400,000 events.
+
+**What to do.** Give each build's reducer with `--build-cmd`, or ask with `--exhaustive`.
+
+**Test.** `TestOpenBugAReducerThatKeepsItsNameReplaysWhatItsFormerSelfCleared`, expected to fail.
