@@ -69,7 +69,8 @@ type Life struct {
 type tree struct {
 	forest       *Forest
 	root         *Life
-	enter, leave int // the numbers of the life and of its last descendant, in depth-first order
+	enter, leave int    // the numbers of the life and of its last descendant, in depth-first order
+	links        uint64 // the sum of the hashes of the links from its root on
 }
 
 func (f *Forest) plant() {
@@ -78,6 +79,9 @@ func (f *Forest) plant() {
 	visit = func(life, root *Life) {
 		number++
 		life.tree = tree{forest: f, root: root, enter: number}
+		if life.Source != nil {
+			life.tree.links = life.Source.tree.links + hashPlaces(life.Begins, life.From)
+		}
 		for _, next := range life.Copies {
 			visit(next, root)
 		}

@@ -68,9 +68,14 @@ func (s *Sweeper) publish(f *file) {
 
 // issue needs s.mu.
 func (s *Sweeper) issue(f *file, report []byte) {
-	s.serial++
 	// It must pass for newer than the last owner's, whatever that one's clock said.
-	f.serial, f.notice = s.serial, notice{Room: f.notice.Room, Issued: max(time.Now().UnixNano(), f.notice.Issued+1), Report: report}
+	s.hold(f, notice{Room: f.notice.Room, Issued: max(time.Now().UnixNano(), f.notice.Issued+1), Report: report})
+}
+
+// hold makes a notice the file's, and so news for every Board. It needs s.mu.
+func (s *Sweeper) hold(f *file, n notice) {
+	s.serial++
+	f.serial, f.notice = s.serial, n
 }
 
 // isBlank reports whether there is no file, or only one that inherit has opened to have its room visited.
@@ -276,10 +281,12 @@ func (s *Sweeper) inherit(notices []notice) {
 			s.open(n.Room).unread, rooms = true, append(rooms, n.Room)
 		case f.isBlank() && listed:
 			f = s.open(n.Room)
-			f.Report, f.notice, rooms = report, n, append(rooms, n.Room)
+			f.Report, rooms = report, append(rooms, n.Room)
+			s.hold(f, n)
 			f.unread, f.stale = s.options.Delivery.enabled(), s.options.Delivery.Repeats
 		case f != nil && n.Issued > f.notice.Issued:
-			f.notice, rooms = n, append(rooms, n.Room)
+			rooms = append(rooms, n.Room)
+			s.hold(f, n)
 		}
 		s.mu.Unlock()
 	}

@@ -448,3 +448,20 @@ func TestASplitThatTheRecordsAloneNoLongerShowClaimsNothing(t *testing.T) {
 	left := followRecords([]Finding{split}, "r", verdict.Listing{})
 	Equal(t, "its healing and keys", fmt.Sprint(left[0].Healed, left[0].Keys), fmt.Sprint(report.HealingUnknown, []string{}))
 }
+
+func TestAnInheritedFindingReachesARestartedNode(t *testing.T) {
+	withWorld(t, func(w *world) {
+		_, crash := w.startSweeper()
+		w.split("r")
+		time.Sleep(5 * time.Second)
+		crash()
+		w.startSweeper()
+		time.Sleep(15 * time.Second)
+		for i, stop := range w.stop {
+			stop()
+			w.startNode(i)
+			time.Sleep(3 * time.Second)
+		}
+		w.wantSplits("r")
+	})
+}
