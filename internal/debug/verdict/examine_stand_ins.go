@@ -43,13 +43,23 @@ func (in *inquiry) replayStandIns() error {
 	return nil
 }
 
+// reproduces reports whether the reducer is seen to give a record, or has nothing to say of it.
+func (in *inquiry) reproduces(at history.Place) bool {
+	e, err := in.extent.Entry(at)
+	if err != nil || e.Kind != history.Event {
+		return err == nil
+	}
+	verdict, err := in.replayer.Verify(e)
+	return err == nil && verdict == replay.Right
+}
+
 // replayStretch stops at the first cleared record that the reducer doesn't give. It returns that, and the oldest that it has yet to judge.
 func (in *inquiry) replayStretch(stretch marks.StandIn, wasCleared func(history.Place) bool) (doubted []history.Place, err error) {
 	x := in.extent
 	options := in.passOptions(in.book.Hints(in.origins), func() (*lineage.Forest, error) { return x.Forest, nil })
 	options.Limit, options.Patience, options.Collators = x.Until, options.Pace, x.Collators(runtime.GOMAXPROCS(0))
 	options.Evidence = &pass.Evidence{Reducer: in.Reducer, Exam: new(replay.Exam), Suspect: func(at history.Place) {
-		if wasCleared(at) {
+		if wasCleared(at) && !in.reproduces(at) { // a split's stretch may take in other records than the sweeper's did
 			doubted = append(doubted, at)
 		}
 	}}
