@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"example.com/splitpoint/history"
@@ -10,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // These keep a page to a few milliseconds of work.
@@ -18,6 +20,10 @@ const streamPageBlocks, streamPageBytes = 1024, 4 << 20
 var pageMemory = sync.Pool{New: func() any { return new([streamPageBytes]byte) }}
 
 func (n *Node) stream(ctx context.Context, from *wire.Session, request protocol.StreamRequest) (page protocol.StreamPage, _ error) {
+	// Its blocks would pass for all that is new, while the others save logs that it never hears of.
+	if n.store.Now().Sub(n.standing.heardQuorumSince(n.view.Map())) > protocol.MaxLag {
+		return page, fmt.Errorf("%w: this node is out of touch with them", source.ErrUnavailable)
+	}
 	wanted := func(room string) bool {
 		return request.Share.Has(cluster.PartitionOf(room)) && from.Prefix.Covers(room)
 	}

@@ -115,6 +115,17 @@ func (d *Describer) BuildAt(at history.Place) string {
 	return naming.Build()
 }
 
+// RunningBuildAt is BuildAt, but passes over what a restore names, which may be a label of that load alone.
+func (d *Describer) RunningBuildAt(at history.Place) string {
+	naming := d.nearest(at, func(e *timeline.Entry) bool {
+		return facts.IsEvent(e) || e.Kind == history.Check && e.Build() != history.DefaultBuild
+	})
+	if naming == nil {
+		return ""
+	}
+	return naming.Build()
+}
+
 // nearest returns the last wanted record up to a place, or else the first after it, or nil.
 // It stays within one life, since a new build begins with a restore.
 func (d *Describer) nearest(at history.Place, wanted func(*timeline.Entry) bool) *timeline.Entry {

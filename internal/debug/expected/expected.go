@@ -98,25 +98,25 @@ func appendSteps(next, trails []trail, name string) []trail {
 		if !strings.Contains(name, ".") {
 			continue
 		}
-		if t, follows := t.through(name); follows {
-			next = append(next, t)
-		}
+		next = t.appendThrough(next, name)
 	}
 	return next
 }
 
-func (t trail) through(dotted string) (_ trail, follows bool) {
-	for name := range strings.SplitSeq(dotted, ".") {
-		if t.ended { // the name lies below the path
-			break
-		}
+// appendThrough takes a name's pieces for parts. A star may also stand for all that are left, as in a collection's key for an id with dots.
+func (t trail) appendThrough(next []trail, dotted string) []trail {
+	for isFirst, hasMore := true, true; hasMore && !t.ended; isFirst = false { // once the trail has ended, the name lies below the path
+		var piece string
+		piece, dotted, hasMore = strings.Cut(dotted, ".")
 		part, rest, more := strings.Cut(t.rest, ".")
-		if part != anyPart && part != name {
-			return t, false
+		if part != anyPart && part != piece {
+			return next
 		}
-		t.rest, t.ended = rest, !more
+		if t.rest, t.ended = rest, !more; part == anyPart && hasMore && more && !isFirst {
+			next = append(next, t)
+		}
 	}
-	return t, true
+	return append(next, t)
 }
 
 // walk goes through two values side by side, as far as some path does.

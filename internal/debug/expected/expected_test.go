@@ -28,6 +28,8 @@ func TestExplain(t *testing.T) {
 		"a key that is a path":      {"cards.*.edited", "cards.a", `{}`, `{"edited":1}`, true},
 		"one that lies below it":    {"cards.*.edited", "cards.a.edited.by", ``, `1`, true},
 		"an id with a dot":          {"users.*.seen", "users", `{"a.b":{}}`, `{"a.b":{"seen":1}}`, true},
+		"a key with such an id":     {"users.*.seen", "users.kim@example.com", `{}`, `{"seen":1}`, true},
+		"and its other field":       {"users.*.seen", "users.kim@example.com", `{}`, `{"name":1}`, false},
 		"an item of a list":         {"list.*.edited", "list", `[{},{"t":1}]`, `[{},{"edited":1,"t":1}]`, true},
 		"by its index":              {"list.0", "list", `[1,2]`, `[1,3]`, false},
 		"a list in another order":   {"list.*.edited", "list", `[{"t":1},{"t":2}]`, `[{"t":2},{"t":1}]`, false},

@@ -138,12 +138,6 @@ func (r *lister) explainOutcomes(s finding.Sighting) (rule *expected.Rule, err e
 	return rule, err
 }
 
-// began reports whether an incident's first split is one that is expected of a build. Replicas of any build then carry its mark.
-func (r *lister) began(incident *judge.Incident, build string) bool {
-	first := r.BySplit[incident.Splits[0]]
-	return first != nil && r.ruleFor(first) != nil && r.ruleFor(first).Build == build
-}
-
 // outcomesOf pairs what two records left. A key that one doesn't list is taken to be as the other found it.
 func outcomesOf(x, y *history.Record) (pairs []expected.Pair) {
 	for _, c := range x.Changes {
@@ -200,15 +194,10 @@ func (r *lister) contrast(records [2]*timeline.Entry, from []judge.Given) (pairs
 // explainDrift goes by the values of its proof, so a drift that only hashes show is never expected.
 func (r *lister) explainDrift(found *finding.Finding) (*expected.Rule, error) {
 	shown, err := r.Retained(found.Shown())
-	if shown == nil || len(found.Keys) == 0 {
+	if shown == nil || shown.Whole() || len(found.Keys) == 0 {
 		return nil, err
 	}
-	builds := []string{r.Describer.BuildAt(found.Shown())}
-	for _, at := range append(found.At[:], found.Left) {
-		if at.Replica != "" && shown.Kind == history.Restore { // it may have loaded what the build left
-			builds = append(builds, r.Describer.BuildAt(at))
-		}
-	}
+	builds := r.buildsBehind(found, shown)
 	rules := r.rulesAt(shown).Where(func(rule expected.Rule) bool { return slices.Contains(builds, rule.Build) })
 	if len(rules) == 0 {
 		return nil, nil
@@ -225,6 +214,9 @@ func (r *lister) explainDrift(found *finding.Finding) (*expected.Rule, error) {
 	}
 	if len(changes) < len(c.Keys) {
 		return nil, nil
+	}
+	for i := 0; i < len(found.Keys) && len(c.Keys) == 0; i++ { // no key is sure, so only a rule for all of each will do
+		changes = append(changes, expected.Pair{Key: found.Keys[i], X: []byte("0"), Y: []byte("1")})
 	}
 	rule, _ := rules.Explain(changes...)
 	return rule, nil

@@ -25,6 +25,9 @@ func (r *lister) healsByDeparture(found *finding.Finding) bool {
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
 func (r *lister) listedHealing(found *finding.Finding, c *report.Culprit) report.Healing {
 	healing := r.Healer.Healing(found)
+	if healing == report.Unhealed && r.leavesOnlyWhatIsExpected(found.Named()) {
+		healing = report.Healed
+	}
 	newDamage := r.Healer.LeavesOneStuck(found.Named())
 	if healing == report.HealingUnknown && r.wasListedAsHealed(c) && !newDamage { // nothing else undoes a proof
 		return report.Healed

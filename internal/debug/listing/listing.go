@@ -45,6 +45,8 @@ type Listing struct {
 	Unsettled    []*report.Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
 	Withdrawn    []*report.Culprit `json:",omitempty"` // those that were listed: skips whose events have come since, and splits that are now expected
 	Crowded      []*report.Culprit `json:",omitempty"` // those that were listed before they had healed, and have made way for others
+	// Uncovered are those of Splits that were their incidents' first only for an expectation. They stay if that is withdrawn.
+	Uncovered []*report.Culprit `json:",omitempty"`
 	// Apart are the replicas in use that differed when they were last compared. One whose log has ended and expired stays.
 	Apart []string `json:",omitempty"`
 	// Mended are those of the last listing that had expired before they healed, as they now have.
@@ -96,6 +98,8 @@ type lister struct {
 	listed  *Listed
 	excused []*finding.Finding // the splits that expectations explain
 
+	wereUncovered []*report.Culprit // in the last listing
+
 	// These are asked once.
 	firstOpen   func() (*finding.Finding, error) // the earliest split that isn't proved to have healed
 	allAreHeard func() bool                      // hearsAll
@@ -146,7 +150,7 @@ func Make(in *facts.Input, listed *Listed, o Occasion) error {
 		listed.Expectations, listed.explained, listed.confined = digest, nil, nil
 		listed.Masked, listed.Unread = nil, nil
 	}
-	r := &lister{Analysis: a, Occasion: o, listed: listed}
+	r := &lister{Analysis: a, Occasion: o, listed: listed, wereUncovered: last.Uncovered}
 	if all, err = r.setAsideExpected(all); err != nil {
 		return err
 	}
@@ -204,7 +208,7 @@ func (r *lister) outlastsAllBefore(found *finding.Finding) (bool, error) {
 
 // listSplits leaves out what only a wrong reducer shows before it chooses, since that would crowd out the real splits.
 func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) error {
-	l, firsts := r.listed, map[*finding.Finding]bool{}
+	l, firsts, uncovered := r.listed, map[*finding.Finding]bool{}, map[*finding.Finding]bool{}
 	current = slices.DeleteFunc(current, func(found *finding.Finding) bool {
 		if found.Kind == judge.Unexplained {
 			unnamed = append(unnamed, found)
@@ -219,7 +223,13 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 	}
 	for _, incident := range r.Incidents {
 		if i := slices.IndexFunc(incident.Splits, func(s *judge.Split) bool { return named[r.BySplit[s]] }); i >= 0 {
-			firsts[r.BySplit[incident.Splits[i]]] = true
+			found := r.BySplit[incident.Splits[i]]
+			firsts[found], uncovered[found] = true, uncovered[found] || len(r.expectedBuildsIn(incident)) > 0
+		}
+	}
+	for _, was := range r.wereUncovered {
+		if i := slices.IndexFunc(current, concerning(was)); i >= 0 {
+			firsts[current[i]], uncovered[current[i]] = true, true
 		}
 	}
 	earliest, err := r.Ranking.EarliestSure(current)
@@ -253,6 +263,9 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 			again.Healed = r.listedHealing(found, c)
 			again.Witnessed = c.Witnessed || found.Named().WitnessedByAny()
 			l.Splits, l.named[named] = append(l.Splits, &again), c
+			if uncovered[found] {
+				l.Uncovered = append(l.Uncovered, outlineOf(c))
+			}
 		case ruled.Reason == source.Reducer && !stranger:
 			return r.listSplits(current, unnamed, true)
 		default:

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/facts"
+	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -68,6 +69,28 @@ func (r *lister) listMasked() error {
 		}
 	}
 	return nil
+}
+
+// leavesOnlyWhatIsExpected reports whether each incident that a split is in is kept open by keys that differ only at expected paths.
+// What can't be read shows no such thing.
+func (r *lister) leavesOnlyWhatIsExpected(found *finding.Finding) bool {
+	differsOtherwise := func(s finding.Sighting) bool {
+		ends := [2]*facts.End{r.HolderInUse(s.Incident, 0), r.HolderInUse(s.Incident, 1)}
+		if s.Incident.Healed() {
+			return false
+		} else if ends[0] == nil || ends[1] == nil || len(s.Incident.Damage) == 0 {
+			return true
+		}
+		builds := r.expectedBuildsIn(s.Incident)
+		rules := r.rulesOfOutcomes().Where(func(rule expected.Rule) bool { return builds[rule.Build] })
+		return len(rules) == 0 || slices.ContainsFunc(s.Incident.Damage, func(key string) bool {
+			m := masking{r, key, rules}
+			last, err := m.lastMatch(s.Incident, ends)
+			return err != nil || last[0] == nil || last[1] == nil || !m.leaveAsExpected(last)
+		})
+	}
+	isOpen := func(s finding.Sighting) bool { return !s.Incident.Healed() }
+	return len(r.excused) > 0 && slices.ContainsFunc(found.Sightings, isOpen) && !slices.ContainsFunc(found.Sightings, differsOtherwise)
 }
 
 // expectedBuildsIn returns the builds of the rules that explain some of an incident's splits.

@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/debug/visit"
@@ -291,4 +292,32 @@ func TestARoomThatIsWhollyGoneIsInNoList(t *testing.T) {
 	w.Expire(room, "a", 32)
 	w.Expire(room, "b", 32)
 	Equal(t, "what is unexplained", sweep(t, s).Unexplained, "")
+}
+
+func TestAFaultThatIsOverwrittenLastsNoLongerForAnExpectedDifference(t *testing.T) {
+	for _, isOverwritten := range []bool{false, true} {
+		p, a, b := newPlay()
+		p.rule = func(event reducer.Event, state reducer.State) error { // v2 also marks the card
+			state.Set("card", fmt.Appendf(nil, `{"edited":%t,"title":%q}`, event.Build == "v2", words(event)[0]))
+			return nil
+		}
+		rename := func(title, titleOfB string) {
+			b.botch(a.make("%s", title), titleOfB)
+			marked := b.records[len(b.records)-1]
+			b.state["card"] = fmt.Appendf(nil, `{"edited":true,"title":%q}`, titleOfB)
+			marked["reducer"], marked["after"] = "v2", object{"card": json.RawMessage(b.state["card"])}
+		}
+		rename("first", "first")
+		if rename("second", "sec"); isOverwritten {
+			rename("third", "third")
+		}
+		src := p.capture()
+		s := visit.NewSweeper(src, src, p.reducer())
+		s.Expected = func(context.Context, string) (expected.Set, error) {
+			return expected.Set{{Build: "v2", Path: "card.edited", Until: time.Now().Add(time.Hour)}}, nil
+		}
+		splits := sweep(t, s).Splits
+		Equal(t, "the split", splits[0].ID.String(), "a:2")
+		Equal(t, "it lasts", splits[0].Healed == report.Unhealed, !isOverwritten)
+	}
 }
