@@ -81,8 +81,10 @@ func (r *lister) leavesOnlyWhatIsExpected(found *finding.Finding) bool {
 		} else if ends[0] == nil || ends[1] == nil || len(s.Incident.Damage) == 0 {
 			return true
 		}
-		builds := r.expectedBuildsIn(s.Incident)
-		rules := r.rulesOfOutcomes().Where(func(rule expected.Rule) bool { return builds[rule.Build] })
+		rules := r.Expected.Where(func(rule expected.Rule) bool {
+			ranIt := func(at history.Place) bool { return r.Describer.RunningBuildAt(at) == rule.Build }
+			return ranIt(s.At[0]) != ranIt(s.At[1]) || r.began(s.Incident, rule.Build)
+		})
 		return len(rules) == 0 || slices.ContainsFunc(s.Incident.Damage, func(key string) bool {
 			m := masking{r, key, rules}
 			last, err := m.lastMatch(s.Incident, ends)
@@ -90,7 +92,7 @@ func (r *lister) leavesOnlyWhatIsExpected(found *finding.Finding) bool {
 		})
 	}
 	isOpen := func(s finding.Sighting) bool { return !s.Incident.Healed() }
-	return len(r.excused) > 0 && slices.ContainsFunc(found.Sightings, isOpen) && !slices.ContainsFunc(found.Sightings, differsOtherwise)
+	return len(r.Expected) > 0 && slices.ContainsFunc(found.Sightings, isOpen) && !slices.ContainsFunc(found.Sightings, differsOtherwise)
 }
 
 // expectedBuildsIn returns the builds of the rules that explain some of an incident's splits.

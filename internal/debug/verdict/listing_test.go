@@ -295,7 +295,8 @@ func TestARoomThatIsWhollyGoneIsInNoList(t *testing.T) {
 }
 
 func TestAFaultThatIsOverwrittenLastsNoLongerForAnExpectedDifference(t *testing.T) {
-	for _, isOverwritten := range []bool{false, true} {
+	for variant := range 4 {
+		isOverwritten, isFirst := variant&1 != 0, variant&2 != 0
 		p, a, b := newPlay()
 		p.rule = func(event reducer.Event, state reducer.State) error { // v2 also marks the card
 			state.Set("card", fmt.Appendf(nil, `{"edited":%t,"title":%q}`, event.Build == "v2", words(event)[0]))
@@ -307,7 +308,9 @@ func TestAFaultThatIsOverwrittenLastsNoLongerForAnExpectedDifference(t *testing.
 			b.state["card"] = fmt.Appendf(nil, `{"edited":true,"title":%q}`, titleOfB)
 			marked["reducer"], marked["after"] = "v2", object{"card": json.RawMessage(b.state["card"])}
 		}
-		rename("first", "first")
+		if !isFirst {
+			rename("first", "first")
+		}
 		if rename("second", "sec"); isOverwritten {
 			rename("third", "third")
 		}
@@ -317,7 +320,7 @@ func TestAFaultThatIsOverwrittenLastsNoLongerForAnExpectedDifference(t *testing.
 			return expected.Set{{Build: "v2", Path: "card.edited", Until: time.Now().Add(time.Hour)}}, nil
 		}
 		splits := sweep(t, s).Splits
-		Equal(t, "the split", splits[0].ID.String(), "a:2")
+		Equal(t, "the split", splits[0].ID.String(), map[bool]string{true: "a:1", false: "a:2"}[isFirst])
 		Equal(t, "it lasts", splits[0].Healed == report.Unhealed, !isOverwritten)
 	}
 }
