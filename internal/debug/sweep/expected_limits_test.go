@@ -98,8 +98,8 @@ func TestNoDriftOfAWholeStateIsExpected(t *testing.T) {
 	})
 }
 
-// faultBehindExpected returns a room's watcher, once that has listed a fault in a key that differed as expected.
-func faultBehindExpected(t *testing.T) (*rollout, *watcher) {
+// faultBehindExpected returns a room whose marks list a fault in a key that differed as expected.
+func faultBehindExpected(t *testing.T) *rollout {
 	r := newRollout(1, 3, 1)
 	r.deploy(0, false)
 	r.write(5, nil)
@@ -111,14 +111,14 @@ func faultBehindExpected(t *testing.T) (*rollout, *watcher) {
 	w.sweep(t)
 	Equal(t, "pages", w.paged(), "p:6")
 	Equal(t, "its healing", w.last.Splits[0].Healed, report.Unhealed)
-	return r, w
+	return r
 }
 
 func TestASplitStaysListedWhenTheExpectationBeforeItIsWithdrawn(t *testing.T) {
 	onSteppedClock(t, func(t *testing.T) {
-		r, w := faultBehindExpected(t)
+		r := faultBehindExpected(t)
 		for range 2 {
-			w = newWatcher(r, "")
+			w := newWatcher(r, "")
 			w.sweep(t)
 			Equal(t, "the fault is listed", w.pages["p:6"], true)
 			r.write(1, nil)
