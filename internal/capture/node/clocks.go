@@ -1,9 +1,9 @@
 package node
 
 import (
-	"sync"
 	"time"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -28,13 +28,13 @@ type clocks struct {
 	wall   func() time.Time
 	atStop leads
 
-	mu    sync.Mutex
+	turn  wait.Turn // which is held while the store makes blocks
 	noted leads
 }
 
 // openClocks takes the last life's leads off the disk. They would age the records of this one, if the next went by them.
 func openClocks(s *store.Store, wall func() time.Time) *clocks {
-	c := &clocks{store: s, wall: wall}
+	c := &clocks{store: s, wall: wall, turn: wait.NewTurn()}
 	if found, err := meta.Load[leads](s, meta.Clocks); err == nil && len(found.Peers) > 0 && meta.Save(s, meta.Clocks, leads{}) == nil {
 		c.atStop = found
 	}
@@ -46,8 +46,7 @@ func (c *clocks) hear(peer string, theirs time.Time) {
 	if theirs.IsZero() {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.turn.Take()()
 	wall := c.wall().Round(0)
 	if before, known := c.atStop.Peers[peer]; known {
 		steady := c.store.Steady()
