@@ -107,3 +107,14 @@ func TestAShortBlockThatBreaksItsChainIsNotImported(t *testing.T) {
 		Equal(t, "what the peer knows to be damaged", holdingOf(peer.Store, a, 1).Damaged, history.Between(65, 128))
 	})
 }
+
+// The second block rests on what is held, and through that on the first, which isn't stored yet.
+func TestShortBlocksThatFillSeveralHolesAreImportedTogether(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		peer, s, a := openShort(t, vfs.NewMem()), openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 60)
+		peer.shelve(a, 1, 60, 2)
+		Check(s.Import([]Block{blockOf(a, 1, 21, 22)}))
+		Check(s.Import(slices.Concat(peer.asStored(1, 20, "a"), peer.asStored(23, 60, "a"))))
+		wantWhole(t, s.Store, a, 1)
+	})
+}

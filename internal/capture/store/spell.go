@@ -27,6 +27,8 @@ type spelling struct {
 	cache     *spelledBlocks // nil unless it may join blocks, and answer from that
 	// leavesShort has reads give blocks as they are stored.
 	leavesShort bool
+	// unfiled are blocks that are about to be stored, and that a look back takes as it does drafts.
+	unfiled []*decodedBlock
 	// It has no memory until it meets a short record.
 	*spellingMemory
 }

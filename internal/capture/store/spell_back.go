@@ -15,7 +15,7 @@ func (sp *spelling) lookBack(id RunID, run *spelledRun, lacking *short.LookBack)
 		return nil
 	}
 	earliest, pos := max(short.Earliest(run.since), run.floor+1), run.since-1
-	drafts := sp.draftsOf(id, earliest, pos)
+	drafts := append(sp.draftsOf(id, earliest, pos), sp.unfiled...)
 	for !lacking.Done() && pos >= earliest {
 		found, err := sp.storedAt(id, pos, drafts, &run.filed)
 		if err != nil {

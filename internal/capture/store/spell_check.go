@@ -28,21 +28,27 @@ func (c *chainCheck) checkShelved(at location, b Block) error {
 	return err
 }
 
-// holdsIn reports whether a block that isn't stored yet is whole, or its chains hold. It may rest on the one before it.
-func (c *chainCheck) holdsIn(b *block.Block) (bool, error) {
-	if !b.IsShort() {
-		return true, nil
+// holdsIn reports whether the chains hold in a block that isn't stored yet, or it is whole. It may rest on those that have passed.
+func (c *chainCheck) holdsIn(b *block.Block) (holds bool, err error) {
+	sp, decoded := c.spellingOf(b.Room), new(decodedBlock)
+	if b.IsShort() {
+		decoded.batch, err = b.Batch()
+	} else {
+		decoded.spans, err = b.Spans()
 	}
-	batch, err := b.Batch()
 	if err != nil {
-		return false, nil //nolint:nilerr // the peer finds that out too, once it is asked for the records whole
+		return !b.IsShort(), nil //nolint:nilerr // the peer finds that out too, once it is asked for the records whole
 	}
-	sp := c.spellingOf(b.Room)
-	sp.needMemory()
-	sp.weight += b.Weight()
-	defer sp.recycle()
-	spans, err := sp.all(batch)
-	return len(spans) > 0, err
+	if b.IsShort() {
+		sp.needMemory()
+		sp.weight += b.Weight()
+		defer sp.recycle()
+		if spans, err := sp.all(decoded.batch); len(spans) == 0 {
+			return false, err
+		}
+	}
+	sp.unfiled = append(sp.unfiled, decoded)
+	return true, nil
 }
 
 func (c *chainCheck) spellingOf(room string) *spelling {
