@@ -60,4 +60,5 @@ func (f *Flow) Saved(took time.Duration, now time.Time) {
 		f.rush.begin(&f.strain, now)
 	}
 	f.strain.note(isSlow, now)
+	f.strain.noteTime(took, now)
 }

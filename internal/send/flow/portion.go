@@ -62,7 +62,8 @@ func (f *Flow) Allow(b Backlog, now time.Time) (bytes int, ok bool) {
 }
 
 // slice returns how many bytes of a backlog to send now. Where the nodes are saturated, a log makes up half
-// of its distance from the others. Elsewhere slices grow with the backlog, since saving may just be slow. It needs f.mu.
+// of its distance from the others. Elsewhere saving may just be slow, so a slice has more than comes
+// during a round, and grows with the backlog. It needs f.mu.
 func (f *Flow) slice(b Backlog, now time.Time) uint64 {
 	waited := now.Sub(b.Since)
 	switch {
@@ -73,7 +74,7 @@ func (f *Flow) slice(b Backlog, now time.Time) uint64 {
 	case !f.strain.overloaded(now):
 		return b.Bytes
 	}
-	length := max(2*usualSlice, min(waited/4, 2*time.Second), waited/8)
+	length := max(2*usualSlice, min(waited/4, 2*time.Second), waited/8, f.strain.longest*3/2)
 	if saturated := now.Sub(f.usualWaitAt) < protocol.MaxLag; saturated {
 		length = min(max(usualSlice+(waited-f.usualWait)/2, leastSlice), max(4*usualSlice, waited/8))
 	}
