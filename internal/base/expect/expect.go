@@ -40,8 +40,8 @@ func OpenBug(t *testing.T, name string) {
 // ShowsOpenBugs reports whether tests are to fail on the bugs that are known to be open.
 func ShowsOpenBugs() bool { return os.Getenv("SPLITPOINT_OPEN_BUGS") == "1" }
 
-// Lacks ends a test that needs a program which isn't installed. It is skipped, but in CI it fails.
-func Lacks(t *testing.T, program string) {
+// NotInstalled ends a test that needs a program which isn't installed. It is skipped, but in CI it fails.
+func NotInstalled(t *testing.T, program string) {
 	t.Helper()
 	if os.Getenv("CI") != "" {
 		t.Fatalf("%s isn't installed", program)

@@ -41,7 +41,7 @@ func prepare(t *testing.T) *Server {
 		found = append(found, expect.Must(filepath.EvalSymlinks(path)))
 	}
 	if len(found) == 0 {
-		expect.Lacks(t, "PostgreSQL's initdb")
+		expect.NotInstalled(t, "PostgreSQL's initdb")
 	}
 	s := &Server{t: t, programs: filepath.Dir(found[len(found)-1]), dir: expect.Must(os.MkdirTemp("/tmp", "pg"))} // a socket's path must be short
 	if os.Geteuid() == 0 {
@@ -147,7 +147,7 @@ func (s *Server) Pooler() string {
 		program = "/usr/sbin/pgbouncer" // where Debian has it
 	}
 	if _, err := os.Stat(program); err != nil {
-		expect.Lacks(s.t, "PgBouncer")
+		expect.NotInstalled(s.t, "PgBouncer")
 	}
 	config := filepath.Join(s.dir, "pooler.ini")
 	expect.Check(os.WriteFile(config, []byte("[databases]\npostgres = user=postgres host="+s.dir+
