@@ -19,6 +19,12 @@ func (g *Gate) AdmitFirst(current []*finding.Finding) error {
 	if first == nil {
 		return err
 	}
+	// Own hashes that may only echo a load say nothing of where a log began. That load's drift is then the first.
+	if echo, err := g.noLoadPartedOwnHashes(first.Named()); err != nil {
+		return err
+	} else if echo != nil && slices.Contains(current, first) {
+		return g.AdmitFirst(slices.DeleteFunc(slices.Clone(current), func(found *finding.Finding) bool { return found.ListedAs() == first.ListedAs() }))
+	}
 	doubt, err := g.Doubt(first)
 	if doubt == nil {
 		g.first = first
