@@ -7,12 +7,15 @@
 //   @3k1p0z        A field whose name has this hash held one that was recorded as a text, a number or a list.
 //
 // Names such as "7" are left out of a hash and an order, since JavaScript always has those first.
+import { put } from "./layout.js";
 
 interface Shape {
   hash: string;
   /** All the names, as an object that is parsed from a record has them. */
   asRecorded: string[];
-  /** Empty if they are sorted. */
+  /** How many of them are such as "7". */
+  indices: number;
+  /** Empty if the others are sorted. */
   places: string;
 }
 
@@ -36,7 +39,8 @@ function newShape(all: string[]): Shape {
   const inOrder = sorted(names);
   const placeOf = new Map(inOrder.map((name, place) => [name, place.toString(36)]));
   const isSorted = names.every((name, place) => name === inOrder[place]);
-  return { hash: hashOf(inOrder), asRecorded: [...all.slice(0, all.length - names.length), ...inOrder], places: isSorted ? "" : names.map((name) => placeOf.get(name)).join(".") };
+  const indices = all.length - names.length;
+  return { hash: hashOf(inOrder), asRecorded: [...all.slice(0, indices), ...inOrder], indices, places: isSorted ? "" : names.map((name) => placeOf.get(name)).join(".") };
 }
 
 /** The shapes that were met last, by their first names. Most objects have one of a few. */
@@ -56,16 +60,15 @@ function shapeOf(names: string[]): Shape {
 
 type Fields = Record<string, unknown>;
 
-/** Visits the objects in the same turn, whatever the order of their fields. A visit may change that order. */
-function eachObject(value: unknown, visit: (shape: Shape, object: Fields, names: string[]) => void): void {
+/** Visits the objects in the same turn, whatever the order of their fields. */
+function eachObject(value: unknown, visit: (shape: Shape) => void): void {
   if (typeof value !== "object" || value === null) return;
   if (Array.isArray(value)) {
     for (let i = 0; i < value.length; i++) eachObject(value[i], visit);
     return;
   }
-  const names = Object.keys(value);
-  const shape = shapeOf(names);
-  visit(shape, value as Fields, names);
+  const shape = shapeOf(Object.keys(value));
+  visit(shape);
   for (const name of shape.asRecorded) eachObject((value as Fields)[name], visit);
 }
 
@@ -85,29 +88,6 @@ export function orderOf(value: unknown): string[] {
   return words;
 }
 
-/**
- * Puts a recorded value's fields back in their order. It moves them from where they are, and not from where they would be
- * if sorted. So a debugger that shuffles them, to see whether their order matters, still gets another order each time.
- */
-export function restoreOrder(value: unknown, form: string[]): void {
-  const turns = new Map(wordsWith(":", form).map(([hash, places = ""]) => [hash, { all: places.split(","), taken: 0 }]));
-  if (turns.size === 0) return;
-  eachObject(value, ({ hash }, object, all) => {
-    const turn = turns.get(hash);
-    const places = turn?.all[turn.taken++ % turn.all.length]?.split(".");
-    const names = all.filter((name) => !isIndex(name));
-    if (places?.length !== names.length) return;
-    for (const name of places.flatMap((place) => names[parseInt(place, 36)] ?? [])) putLast(object, name, object[name]);
-  });
-}
-
-const wordsWith = (sign: string, form: string[]): string[][] => form.filter((word) => word.includes(sign)).map((word) => word.split(sign));
-
-function putLast(object: Fields, name: string, value: unknown): void {
-  Reflect.deleteProperty(object, name);
-  Object.defineProperty(object, name, { value, writable: true, enumerable: true, configurable: true }); // the name may be __proto__
-}
-
 /** Gives the words for an object's undefined fields. */
 export function undefinedIn(object: Fields): string[] {
   const names = Object.keys(object);
@@ -117,19 +97,35 @@ export function undefinedIn(object: Fields): string[] {
   return lost.map((name) => `${hash}+${Buffer.from(name).toString("base64url")}`);
 }
 
-export const hasUndefined = (form: string[]): boolean => form.some((word) => word.includes("+"));
+/** Gives a form's other words, or nothing if it has none of those. */
+export function withoutUndefined(form: string[]): string[] | undefined {
+  const others = form.filter((word) => !word.includes("+"));
+  return others.length < form.length ? others : undefined;
+}
 
-/** Puts those back, in each object that has the same other fields. */
-export function restoreUndefined(value: unknown, form: string[]): void {
-  const lost = new Map<string, string[]>();
-  for (const [hash = "", name = ""] of wordsWith("+", form)) {
-    if (!lost.has(hash)) lost.set(hash, []);
-    lost.get(hash)?.push(Buffer.from(name, "base64url").toString());
-  }
-  if (lost.size === 0) return;
-  eachObject(value, ({ hash }, object) => {
-    for (const name of lost.get(hash) ?? []) if (!Object.hasOwn(object, name)) putLast(object, name, undefined);
-  });
+/**
+ * Gives a copy of a recorded value in a form. It moves fields from where they are, and not from where they would be if sorted.
+ * So a debugger that shuffles them, to see whether their order matters, still gets another order each time.
+ */
+export function inForm(recorded: unknown[], form: string[]): unknown[] {
+  const wordsWith = (sign: string): string[][] => form.filter((word) => word.includes(sign)).map((word) => word.split(sign));
+  const parsePlaces = (places: string): number[] => places.split(".").map((place) => parseInt(place, 36));
+  const turns = new Map(wordsWith(":").map(([hash, places = ""]) => [hash, { all: places.split(",").map(parsePlaces), taken: 0 }]));
+  const lost = new Map(wordsWith("+").map(([hash]) => [hash, [] as string[]]));
+  for (const [hash, name = ""] of wordsWith("+")) lost.get(hash)?.push(Buffer.from(name, "base64url").toString());
+  const copy = (value: unknown): unknown => {
+    if (typeof value !== "object" || value === null) return value;
+    if (Array.isArray(value)) return value.map(copy);
+    const [names, object] = [Object.keys(value), {} as Fields];
+    const { hash, asRecorded, indices } = shapeOf(names);
+    const turn = turns.get(hash);
+    const moved = turn?.all[turn.taken++ % turn.all.length]?.map((place) => names[indices + place]) ?? [];
+    for (const name of [...moved, ...names]) if (name !== undefined) put(object, name, null);
+    for (const name of asRecorded) put(object, name, copy((value as Fields)[name]));
+    for (const name of lost.get(hash) ?? []) if (!Object.hasOwn(object, name)) put(object, name, undefined);
+    return object;
+  };
+  return recorded.map(copy);
 }
 
 export const instancesWord = "@";

@@ -1,7 +1,7 @@
 import type { Readable, Writable } from "node:stream";
 import { within } from "./bounded.js";
 import type { AnyReducer, ImmutableReducer } from "./ending.js";
-import { hasUndefined } from "./form.js";
+import { withoutUndefined } from "./form.js";
 import { ImmutableReplay, type Outcome, type Variation } from "./immutable-replay.js";
 import { Layout, restKey, type Branch } from "./layout.js";
 import { conversionsMark, datesMark, formIn, instancesMark, nullsMark, sharingMark } from "./marks.js";
@@ -41,7 +41,8 @@ function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = 
   const mayLackKeys = layout.parts.some((part) => part.isCollection && replay.hasAll(part)) || !(Object.hasOwn(before, restKey) || layout.partOf(restKey));
   const reach = mayLackKeys ? unwatched : `,"confined":true`;
   const isDisguised = disguises.some((mark) => build.includes(mark));
-  const goesByUndefined = () => hasUndefined(form) && !replay.endAlike(outcome, new ImmutableReplay(layout, reducer, payload, before, []).run());
+  const bare = withoutUndefined(form);
+  const goesByUndefined = () => bare && !replay.endAlike(outcome, new ImmutableReplay(layout, reducer, payload, before, bare).run());
   const varies = () => variations(layout, replay, outcome, build).some((variation) => !replay.endAlike(outcome, replay.run(variation)));
   if (isDisguised || goesByUndefined() || varies()) return guess(after) + unwatched;
   if (outcome.thrown?.error instanceof Rejected) return `${member("rejected", outcome.thrown.error.message)},"threw":true${reach}`;

@@ -2,7 +2,7 @@
 import { endingOf, type AnyReducer, type Ending } from "./ending.js";
 import { isSameJSON, toJSON } from "./json.js";
 import { allKey, own, put, restKey, wholeKey, type Branch, type Layout, type Part } from "./layout.js";
-import { restoreOrder, restoreUndefined } from "./form.js";
+import { inForm } from "./form.js";
 import { isInherited, watch } from "./watch.js";
 
 export interface Outcome {
@@ -30,10 +30,10 @@ export class ImmutableReplay {
   readonly #before: Branch;
   readonly #form: string[];
   /** The action, the rest and each part. */
-  readonly #json: string;
-  /** Runs share them, so that they are parsed, and frozen by Immer, only once. */
+  readonly #recorded: unknown[];
+  /** Runs share a copy of them, so that it is made, and frozen by Immer, only once. */
   #inputs: unknown[];
-  /** Their JSON, as `JSON.stringify` quickly gives it. */
+  /** The JSON of that copy. */
   readonly #asGiven: string;
 
   constructor(layout: Layout, reducer: AnyReducer, payload: unknown, before: Branch, form: string[]) {
@@ -41,16 +41,9 @@ export class ImmutableReplay {
     this.#reducer = reducer;
     this.#before = before;
     this.#form = form;
-    this.#json = toJSON([payload, ...layout.group(before)].map((input) => input ?? null));
-    this.#inputs = this.#parse();
+    this.#recorded = [payload, ...layout.group(before)];
+    this.#inputs = inForm(this.#recorded, form);
     this.#asGiven = JSON.stringify(this.#inputs);
-  }
-
-  #parse(): unknown[] {
-    const inputs = JSON.parse(this.#json) as unknown[];
-    restoreOrder(inputs, this.#form);
-    restoreUndefined(inputs, this.#form);
-    return inputs;
   }
 
   /** Reports whether all of a part is given. */
@@ -74,7 +67,7 @@ export class ImmutableReplay {
     try {
       const recorded = new Map(layout.parts.map((part) => [part, this.#valueOf(part)]));
       const given = new Map(layout.parts.map((part) => [part, this.#give(part, variation, needMore)]));
-      const { next, thrown } = endingOf(this.#reducer, layout.join(structuredClone(rest ?? undefined), (part) => given.get(part)), action);
+      const { next, thrown } = endingOf(this.#reducer, layout.join(structuredClone(rest), (part) => given.get(part)), action);
       const wasChanged = this.#renewIfChanged();
       const after = new Map<string, string>();
       const restJSON = toJSON(layout.rest(next));
@@ -95,7 +88,7 @@ export class ImmutableReplay {
   /** A faulty reducer may change a value in place. It reports whether one has. */
   #renewIfChanged(): boolean {
     const isChanged = JSON.stringify(this.#inputs) !== this.#asGiven;
-    if (isChanged) this.#inputs = this.#parse();
+    if (isChanged) this.#inputs = inForm(this.#recorded, this.#form);
     return isChanged;
   }
 

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Log } from "../src/index.js";
 import { toJSON } from "../src/json.js";
-import { orderOf, restoreOrder } from "../src/form.js";
+import { inForm, orderOf } from "../src/form.js";
 import { randomFrom, type Random } from "./random.js";
 import { members } from "./members.js";
 import { password } from "./password.js";
@@ -29,17 +29,14 @@ test("any value gets its order back", () => {
     const value = randomValue(randomFrom(seed));
     const recorded = sorted(value);
     assert.deepEqual(orderOf(recorded), [], `seed ${seed}`);
-    restoreOrder(recorded, orderOf(value));
-    assert.equal(JSON.stringify(recorded), JSON.stringify(value), `seed ${seed}`);
+    assert.equal(JSON.stringify(inForm([recorded], orderOf(value))), JSON.stringify([value]), `seed ${seed}`);
   }
 });
 
 test("a damaged order loses no field", () => {
   const [hash = ""] = orderOf({ b: 1, a: 2 }).join().split(":");
   for (const order of [hash, ":", `${hash}:`, `${hash}:0.0`, `${hash}:9.-1`, `${hash}:1.0.2`, `${hash}:,,`]) {
-    const value = { a: 2, b: 1 };
-    restoreOrder(value, [order]);
-    assert.deepEqual(value, { a: 2, b: 1 });
+    assert.deepEqual(inForm([{ a: 2, b: 1 }], [order]), [{ a: 2, b: 1 }]);
   }
 });
 
