@@ -1,5 +1,7 @@
 # Recording an immutable reducer
 
+This is v0.6's design. [Another](listing-what-a-reducer-reads.md) has replaced it.
+
 **Problem.** An adopter's trial gave each Redux slice one key. An event on 1,000 cards took 17 to 25 ms, against about 2 unrecorded. The target was 0.1 ms more.
 
 A record needs the keys that an event read. Writes are easy, since what is unchanged is the very same object. But `{...cards, [id]: card}` reads every card, as far as any proxy can tell, and nothing sees what is then read from the copy. Immer makes that copy too.

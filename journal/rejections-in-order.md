@@ -9,6 +9,6 @@ A Node replica that rejects an event may try it again, so the package holds the 
 | Record each rejection at once | Every retry would be a gap, also of an event that only came before its parent. |
 | Record it before the next record of one of its keys | Chosen. Each key's records are in their true order, so no reader needs to know. |
 
-What the package can't tell is whether the host will retry once the key has changed. So the host says it, by throwing `Deferred`, and that attempt is dropped. One that came ahead of its parents is dropped without being asked. A host that retries after a plain `Rejected` gets a gap and an error that names `Deferred`: a refusal, where the old way risked a wrong answer.
+What the package can't tell is whether the host will retry once the key has changed. So the host says it, by throwing `Deferred`, and that attempt is [never recorded](bugs/deferred-event-that-all-give-up-is-called-a-skip.md). One that came ahead of its parents is dropped without being asked. A host that retries after a plain `Rejected` gets a gap and an error that names `Deferred`: a refusal, where the old way risked a wrong answer.
 
 The writing side of late records is gone. The reading side stays for stored ones, in `serveReducer`, `replay` and the judge, with a test that feeds it such lines.

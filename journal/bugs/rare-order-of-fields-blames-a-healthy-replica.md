@@ -12,4 +12,6 @@ Status: fixed, with a limit.
 
 The same for a culprit that the records show too [was once undone for its cost](plain-culprit-on-a-large-key-takes-minutes.md). It is back for records of up to 4 KiB, outside the sweeper, and such a split is then `disputed`: `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsDisputed`, which failed before.
 
-**The limit.** Larger records, whole states, larger objects and the sweeper's witnessed splits are only sampled. No search can try all the orders of a large object, and records don't keep the real one, so the manual forbids such reducers. The test that asked every single replay to try all orders, `TestAnOutcomeThatFewOrdersGiveConvictsNoRecord`, is gone: that would cost 720 calls for each record that differs.
+**The Node package now records the order,** in the [form](../the-form-of-inputs.md) of an event's inputs, and its reducer command puts it back. The tests are "an outcome that one order in millions gives is reproduced, and its replica isn't blamed" and "sound replicas that hold fields in two orders are disputed, whichever has the rare one", which both failed without that.
+
+**The limit.** Other writers' records, and the Node package's of v0.6, don't keep the order. Their larger records, whole states, larger objects and the sweeper's witnessed splits are only sampled, so the manual has such reducers sort. The test that asked every single replay to try all orders, `TestAnOutcomeThatFewOrdersGiveConvictsNoRecord`, is gone: that would cost 720 calls for each record that differs.

@@ -6,6 +6,6 @@
 
 **Cause.** The snapshot recorded it as dropped.
 
-**Fix.** It stays held, and the provenance lists it. A loader that goes on without it has a gap, and is not blamed for a skip.
+**Fix.** At first it stayed held, and the provenance listed it. Now [it is never recorded](deferred-event-that-all-give-up-is-called-a-skip.md).
 
-**Test.** "a deferred event may be tried again after a snapshot, and a loader that goes on without it has a gap".
+**Test.** "a deferred event may be tried again after a snapshot, and a loader that goes on without it has skipped it".

@@ -1,4 +1,4 @@
-# Watching for a class's members makes `shift` slow
+# Watching for a class's members made `shift` slow
 
 **Found by.** A model tester of the last fixes.
 
@@ -8,8 +8,8 @@
 
 **Tried.** Giving a list its ordinary prototype while `shift` runs took 38 ms alone, but 6 s in the package, where texts are watched too. A `shift` written as a loop took 1.7 s, and would have to replace the built-in one for the whole process.
 
-**Not tried.** Watching texts only under a further mark, for an instance that was recorded as one. An event that meets such an instance only in another order would then go unwatched.
+**Fix.** The record's [form](../the-form-of-inputs.md) says under which fields an instance was recorded as a text, a number or a list. Only those are watched, and a text as an object of its own, so no prototype of the process is changed.
 
-**Open.** The earlier fix stays, since it ended a wrong answer.
+**Test.** "a long list is trimmed quickly beside instances, which are still watched". Its earlier form was expected to fail.
 
-**Test.** "a long list is trimmed quickly beside an instance, and is still watched", which is expected to fail.
+**Cost.** v0.6's records don't say which values were instances, so a replay of one that is marked `(with classes)` can only confirm it. A list that is itself an instance's JSON is still slow to shift.

@@ -12,4 +12,6 @@
 
 **Cost.** Up to 15 more runs of an event that throws.
 
-**Open.** With five or more such texts the throw is still a guess, as in "a throw beside many dates that were never read is no guess". So is a `TypeError`, which may be for want of a method of another class that is recorded as a Date is. Undoing the earlier fix would blame a healthy replica again.
+**A later fix.** With five or more such texts a throw was still a guess, and so was any `TypeError`. A replay now notes which of them the reducer reads, and mixes only those, up to six. A `TypeError` counts if it has read none. The test is "a throw beside many dates that were never read is no guess", which failed without that.
+
+**The limit.** A `TypeError` after a read of such a text may be for want of a method of another class that is recorded as a Date is. It stays a guess, as does a throw that has read seven.

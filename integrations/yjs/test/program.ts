@@ -26,6 +26,9 @@ after(async () => {
   rmSync(folder, { recursive: true });
 });
 
+/** The options of a test that is expected to fail. It runs only with SPLITPOINT_OPEN_BUGS=1. */
+export const openBug = (name: string) => ({ todo: `journal/bugs/${name}.md`, skip: process.env.SPLITPOINT_OPEN_BUGS !== "1" });
+
 export const local = (name: string): string[] => ["--local", join(folder, name)];
 
 export const runWithReducer = (...args: string[]) =>

@@ -8,7 +8,7 @@ import * as encoding from "lib0/encoding";
 import { readSyncMessage, writeSyncStep1 } from "y-protocols/sync";
 import * as Y from "yjs";
 import { Recorder, recordYjs, type Sink, type Snapshot } from "../src/index.js";
-import { bisect, brief, local, program, runWithReducer, verdictOn } from "./program.js";
+import { bisect, brief, local, openBug, program, runWithReducer, verdictOn } from "./program.js";
 import { editConcurrently, faults, join, settle, shareClientID, skipTrace, typeFriendsForever, typeLargeDocument, type Member } from "./rooms.js";
 
 test("concurrent maps and rich text agree", async () => {
@@ -422,4 +422,18 @@ test("the last replica to leave may list no members", async () => {
     }
   });
   assert.equal(brief(report), "agree");
+});
+
+test("a shared client id is a split of order, though the clashing text is deleted", openBug("deleted-clash-of-a-client-id-is-called-a-drift"), async () => {
+  const report = await verdictOn("deleted clash", (recorder) => {
+    const members = join(recorder, "deleted clash", [7, 7, 9]);
+    const [a, b, c] = members.map(({ doc }) => doc.getText("text")) as [Y.Text, Y.Text, Y.Text];
+    c.insert(0, "base");
+    settle(members);
+    for (const [at, letter] of [[4, "F"], [3, "A"], [0, "C"], [6, "C"]] as const) a.insert(at, letter);
+    b.insert(2, "G");
+    for (const at of [1, 2, 1]) b.delete(at, 1);
+    settle(members);
+  });
+  assert.equal(brief(report), "split order");
 });
