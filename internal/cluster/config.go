@@ -35,8 +35,9 @@ type Config struct {
 	Permit    *Permit    // of the first map; nil except for its nodes
 	Issued    time.Time  // of a node's credential; zero if an older release has written the file
 
-	root, cert *x509.Certificate
-	key        ed25519.PrivateKey
+	root, cert   *x509.Certificate
+	key          ed25519.PrivateKey
+	foundingPath string // empty unless it was loaded from a file
 }
 
 // configFile is a Config as JSON. Roles, Limits and Nodes are there for people to read:
@@ -70,6 +71,7 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is no usable cluster file: %w", path, err)
 	}
+	c.foundingPath = foundingPath(c)
 	return c, nil
 }
 

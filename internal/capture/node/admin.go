@@ -19,6 +19,18 @@ func (s *standing) isUnbegun() bool {
 	return !s.mayBegin.Load() && !s.isNewcomer() && !w.HasFilledWitness() && w.Unused()
 }
 
+// compareFounding takes the founding that a client knows of. It returns the node's, for as long as empty nodes may begin anew.
+func (n *Node) compareFounding(known int64) int64 {
+	own, err := n.wear.CompareFounding(known)
+	if err != nil {
+		n.log.Debug("can't record that records may have been lost", "error", err)
+	}
+	if n.now().Sub(time.UnixMicro(own)) > beginWithin {
+		return 0
+	}
+	return own
+}
+
 func (n *Node) begin(context.Context, *wire.Session, protocol.None) (protocol.None, error) {
 	n.standing.mayBegin.Store(true)
 	n.standing.reconsider()

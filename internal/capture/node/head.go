@@ -84,6 +84,7 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 		budget -= holdings.SizeOf(reply.Rooms[i])
 	}
 	if isOfOneRoom {
+		reply.Founded = n.compareFounding(request.Founded)
 		reply.WriteOffs = slices.Concat(reply.WriteOffs, n.restores(reply.Rooms[0]))
 	}
 	if len(request.Rooms) == 1 {

@@ -24,6 +24,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	reply, err := n.roll.Vouch(ctx, from, request)
 	reply.Map, reply.Refuses = n.view.Map().Version, n.wear.Behind() && !n.standing.mayAcknowledge()
 	reply.Incarnations, reply.Shedding = n.wear.Incarnations(), n.shedding()
+	reply.Founded = n.compareFounding(request.Founded)
 	if !n.store.Saturated() {
 		reply.Backlog = 0
 	}

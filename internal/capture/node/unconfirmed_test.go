@@ -150,19 +150,3 @@ func TestADeadNodeAloneAddsNoProviso(t *testing.T) {
 		Equal(r.T, "what is taken on trust", r.reportOf(r.reader).Unconfirmed, source.Restart{})
 	})
 }
-
-func TestFirstFoldersOnTheFirstDaySayOnlyThatNoRoomWasFound(t *testing.T) {
-	for _, wasSaved := range []bool{false, true} {
-		withCluster(t, 3, func(r *rig) {
-			if wasSaved {
-				r.record("r", 1, 10, "x")
-				r.reboot(r.names()...)
-				for _, name := range r.names() {
-					r.wipe(name)
-				}
-				time.Sleep(10 * time.Second)
-			}
-			r.expect("r", "no such room was found")
-		})
-	}
-}

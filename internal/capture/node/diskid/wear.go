@@ -57,6 +57,7 @@ type Wear struct {
 	atStart     protocol.Wear
 	opened      time.Time
 	restart     restart
+	founding    protocol.Founding
 	outlived    []string // as under meta.Outlived
 	noWitnesses []string // the same, as it was found
 	generation  uint64
@@ -108,7 +109,7 @@ func (f *Folder) OpenWear(s *store.Store, memory Memory, now func() time.Time) (
 	w.noWitnesses = w.outlived
 	w.atStart = protocol.Wear{Generation: w.generation, Commits: s.Commits()}
 	w.know(w.name, w.atStart)
-	if err := w.beginRestart(f.view.Map()); err != nil {
+	if err := errors.Join(w.beginRestart(f.view.Map()), w.loadFounding()); err != nil {
 		return nil, err
 	}
 	// An operator deletes the file to say that the volume was rolled back. A new one may get the old one's inode.
@@ -270,7 +271,7 @@ func (w *Wear) Renew() error {
 	}
 	w.judged = true
 	next := max(w.generation, w.most.Generation) + 1
-	if err := w.keepUnconfirmed(w.store.NoteMeta); err != nil {
+	if err := errors.Join(w.keepUnconfirmed(w.store.NoteMeta), w.settleFounding()); err != nil {
 		return err
 	}
 	if err := meta.Save(w.store, meta.Generation, next); err != nil {

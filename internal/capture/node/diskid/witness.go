@@ -59,6 +59,7 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 		w.hasFilledWitness.Store(true)
 	}
 	heardTheStop := reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation && !slices.Contains(w.noWitnesses, peer.Name())
+	w.hearFounding(reply.Founding)
 	w.hearOfRestart(err == nil && heardTheStop, reply.HeardSince)
 	if err == nil && heardTheStop {
 		w.proven.Store(true)

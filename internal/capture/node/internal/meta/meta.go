@@ -24,6 +24,7 @@ const (
 	Clocks     = "clocks"     // how far the wall clock and the peers' clocks are ahead of the store's
 	Place      = "place/"     // and a peer's name: how far repair has followed that peer
 
+	Founded      = "founded"      // int64: when the cluster began, if it did so on a release that notes that
 	Unconfirmed  = "unconfirmed"  // a map: by peer, the time of restarts that only it can confirm
 	Expectations = "expectations" // from level 3, protocol.Expectations
 )
