@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,15 +17,30 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// newNodeCommand is an admin command that is given a new node, and where to write its folder.
-func newNodeCommand(app *App, cmd *cobra.Command, run func(a *admin, node cluster.Node, dir string) error) *cobra.Command {
+// namedNode is a node that an admin has named, and where to write its folder.
+type namedNode struct {
+	cluster.Node
+	dir string
+}
+
+// newNodeCommand is an admin command that is given new nodes.
+func newNodeCommand(app *App, cmd *cobra.Command, run func(a *admin, nodes []namedNode) error) *cobra.Command {
 	dir := cmd.Flags().String("out", "", "write the node's folder to `DIR` (default NAME, beside admin.json)")
 	return adminCommand(app, cmd, func(a *admin, args []string) error {
-		node, err := parseNode(args[0])
-		if err != nil {
-			return err
+		if *dir != "" && len(args) > 1 {
+			return usagef("--out is for one node: the folders of several are written beside admin.json")
 		}
-		return run(a, node, cmp.Or(*dir, filepath.Join(a.dir, node.Name)))
+		var nodes []namedNode
+		for _, arg := range args {
+			node, err := parseNode(arg)
+			if err != nil {
+				return err
+			} else if slices.ContainsFunc(nodes, func(n namedNode) bool { return n.Name == node.Name }) {
+				return usagef("node %s is named twice", node.Name)
+			}
+			nodes = append(nodes, namedNode{node, cmp.Or(*dir, filepath.Join(a.dir, node.Name))})
+		}
+		return run(a, nodes)
 	})
 }
 
@@ -36,31 +52,36 @@ func newAdminAdd(app *App) *cobra.Command {
 		Example: "  splitpoint admin add d=d.example:7400@south --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	return newNodeCommand(app, addGiveUpZonesFlag(cmd), func(a *admin, node cluster.Node, dir string) error {
-		if _, taken := a.newest().Node(node.Name); taken && a.pending(node, dir) == nil {
+	return newNodeCommand(app, addGiveUpZonesFlag(cmd), func(a *admin, nodes []namedNode) error {
+		node := nodes[0]
+		if _, taken := a.newest().Node(node.Name); taken && a.pending(node) == nil {
 			return fmt.Errorf("the cluster already has a node %q", node.Name)
 		}
-		return a.enrol(node, dir, func(credential string) error {
-			node.Credential = credential
-			return a.move(membership.Add(node))
-		})
+		return a.enrol(nodes, func(issued []cluster.Node) error { return a.move(membership.Add(issued[0])) })
 	})
 }
 
 func newAdminReplace(app *App) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "replace NAME=HOST:PORT",
+		Use:   "replace NAME=HOST:PORT...",
 		Short: "Give a lost node's rooms to a new one",
 		Long: `Replace gives the name and zone of a node that is down for good to a new one, and
 revokes the old one's credential. The new node refills from the others, and no
-other room moves. To retire a node that works, add another and remove it.
+other room moves. If several are down, name them all. To retire a node that works,
+add another and remove it.
 
 It also mends a wrong address: if the node itself runs at the given one, it keeps
 its credential and its data.`,
 		Example: "  splitpoint admin replace b=b2.example:7400 --cluster ./prod/admin.json",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 	}
-	return newNodeCommand(app, cmd, func(a *admin, node cluster.Node, dir string) error {
+	return newNodeCommand(app, cmd, (*admin).replace)
+}
+
+// replace makes one change of them all, since the others may not vote while one that is lost stays.
+func (a *admin) replace(nodes []namedNode) error {
+	olds, redirects := map[string]cluster.Node{}, map[string]string{}
+	for _, node := range nodes {
 		old, err := a.lostNode(node.Name)
 		if err != nil {
 			return err
@@ -68,67 +89,100 @@ its credential and its data.`,
 		if node.Zone != "" && node.Zone != old.Zone {
 			return fmt.Errorf("a replacement stays in its zone, %q: remove the node and add another instead", old.Zone)
 		}
-		there := a.redirected(old.Addr, node.Addr)
-		defer there.Close()
-		if membership.IsOfUse(a.ctx, there, old.Name) {
-			a.changes.Nodes = there
-			if err := a.change(membership.SetAddr(old, node.Addr)); err != nil {
-				return err
-			}
-			fmt.Fprintf(a.Stdout, "Node %s already runs at %s, so only its address was changed.\n", old.Name, node.Addr)
-			return nil
+		olds[node.Name], redirects[old.Addr] = old, node.Addr
+	}
+	// A node whose address was mistyped still has its vote, and a cluster of two can't be changed without it.
+	there := wire.NewClient(a.nodes.View(), wire.ClientOptions{Redirects: redirects})
+	defer there.Close()
+	var lost, running []namedNode
+	var edits []membership.Edit
+	for _, node := range nodes {
+		if membership.IsOfUse(a.ctx, there, node.Name) {
+			a.changes.Nodes, running, edits = there, append(running, node), append(edits, membership.SetAddr(olds[node.Name], node.Addr))
+		} else {
+			lost = append(lost, node)
 		}
-		return a.enrol(node, dir, func(credential string) error {
-			return a.change(membership.Replace(old, node.Addr, credential))
-		})
-	})
-}
-
-// redirected is a client that looks for a node at another address than the map's. Where that was
-// mistyped the node still has its vote, and a cluster of two can't be changed without it.
-func (a *admin) redirected(from, to string) *wire.Client {
-	return wire.NewClient(a.nodes.View(), wire.ClientOptions{Redirects: map[string]string{from: to}})
+	}
+	change := func(issued []cluster.Node) error {
+		for _, node := range issued {
+			edits = append(edits, membership.Replace(olds[node.Name], node.Addr, node.Credential))
+		}
+		return a.change(membership.Together(edits...))
+	}
+	var err error
+	if len(lost) == 0 {
+		err = change(nil)
+	} else {
+		err = a.enrol(lost, change)
+	}
+	if err != nil {
+		return err
+	}
+	for _, node := range running {
+		fmt.Fprintf(a.Stdout, "Node %s already runs at %s, so only its address was changed.\n", node.Name, node.Addr)
+	}
+	return nil
 }
 
 // pending returns the credential that an unfinished command has left in a node's folder, or nil.
-func (a *admin) pending(node cluster.Node, dir string) *cluster.Config {
-	config, err := cluster.Load(filepath.Join(dir, clusterdir.PendingFile))
+func (a *admin) pending(node namedNode) *cluster.Config {
+	config, err := cluster.Load(filepath.Join(node.dir, clusterdir.PendingFile))
 	if err != nil || config.Name != node.Name || !config.SameCluster(a.config) || a.newest().Revokes(config.ID) {
 		return nil
 	}
 	return config
 }
 
-// enrol issues a node's credential, has it put in the map, and writes the node's folder. The credential is on
-// the disk before any node hears of it, since a cluster of two can't be changed again without the new one.
-func (a *admin) enrol(node cluster.Node, dir string, putInMap func(credential string) error) (err error) {
-	if old, err := cluster.Load(filepath.Join(dir, clusterdir.NodeFile)); err == nil && (old.Name != node.Name || !old.SameCluster(a.config)) {
-		return fmt.Errorf("%s is another node's folder: choose one with --out", dir)
-	}
-	config, path := a.pending(node, dir), filepath.Join(dir, clusterdir.PendingFile)
-	if config == nil {
-		if config, err = a.config.Authority.Issue(node.Name, cluster.RoleNode, a.newest()); err != nil {
+// enrol issues some nodes' credentials, has them put in the map, and writes the nodes' folders.
+func (a *admin) enrol(nodes []namedNode, putInMap func(issued []cluster.Node) error) (err error) {
+	configs, issued := make([]*cluster.Config, len(nodes)), make([]cluster.Node, len(nodes))
+	for i, node := range nodes {
+		if configs[i], err = a.issueFor(node); err != nil {
 			return err
 		}
-		if err := errors.Join(disk.MakeDir(disk.OS(), dir), disk.WriteFile(path, config.Marshal())); err != nil {
-			return err
+		issued[i] = node.Node
+		issued[i].Credential = configs[i].ID
+	}
+	isLacking := func(node cluster.Node) bool {
+		now, _ := a.newest().Node(node.Name)
+		return now.Credential != node.Credential
+	}
+	if slices.ContainsFunc(issued, isLacking) {
+		err = putInMap(issued)
+	}
+	// A map that has them is decided, whatever failed afterwards. The new nodes bring that to the others.
+	if i := slices.IndexFunc(issued, isLacking); i >= 0 {
+		return cmp.Or(err, fmt.Errorf("node %s has been changed meanwhile", issued[i].Name))
+	}
+	for i, node := range nodes {
+		if err := clusterdir.SaveNode(node.dir, configs[i].WithMap(a.newest())); err != nil {
+			return fmt.Errorf("node %s is in the map, but its folder is unfinished, so run this again: %w", node.Name, err)
 		}
 	}
-	if now, _ := a.newest().Node(node.Name); now.Credential != config.ID {
-		err = putInMap(config.ID)
+	var failures []error
+	for _, node := range nodes { // only now, or running it again would replace the first ones anew
+		now, _ := a.newest().Node(node.Name)
+		if a.explainNode(node.dir, now); now.Addr != node.Addr {
+			failures = append(failures, fmt.Errorf("node %s has the address of an earlier try, %s", node.Name, now.Addr))
+		}
+		failures = append(failures, os.Remove(filepath.Join(node.dir, clusterdir.PendingFile)))
 	}
-	// A map that has it is decided, whatever failed afterwards. The new node brings that to the others.
-	now, _ := a.newest().Node(node.Name)
-	if now.Credential != config.ID {
-		return cmp.Or(err, fmt.Errorf("node %s has been changed meanwhile", node.Name))
+	return errors.Join(failures...)
+}
+
+// issueFor has a node's credential on the disk before any node hears of it, since a cluster of two can't be changed again without the new one.
+func (a *admin) issueFor(node namedNode) (*cluster.Config, error) {
+	if old, err := cluster.Load(filepath.Join(node.dir, clusterdir.NodeFile)); err == nil && (old.Name != node.Name || !old.SameCluster(a.config)) {
+		return nil, fmt.Errorf("%s is another node's folder: choose one with --out", node.dir)
 	}
-	if err := clusterdir.SaveNode(dir, config.WithMap(a.newest())); err != nil {
-		return fmt.Errorf("node %s is in the map, but its folder is unfinished, so run this again: %w", node.Name, err)
+	if config := a.pending(node); config != nil {
+		return config, nil
 	}
-	if a.explainNode(dir, now); now.Addr != node.Addr {
-		return errors.Join(fmt.Errorf("node %s has the address of an earlier try, %s", node.Name, now.Addr), os.Remove(path))
+	config, err := a.config.Authority.Issue(node.Name, cluster.RoleNode, a.newest())
+	if err != nil {
+		return nil, err
 	}
-	return os.Remove(path)
+	return config, errors.Join(disk.MakeDir(disk.OS(), node.dir), disk.WriteFile(filepath.Join(node.dir, clusterdir.PendingFile), config.Marshal()))
 }
 
 func (a *admin) node(name string) (cluster.Node, error) {

@@ -28,7 +28,7 @@ func (t tally) carries(base, next *cluster.Map) error {
 		return nil
 	}
 	unready := cluster.Without(cluster.Among(base.Nodes, t.granted...), t.ready...)
-	return fmt.Errorf("%w. Still catching up: %s. Down: %s. Start what is down, or else remove it all as lost in one command, or replace it if it is one node",
+	return fmt.Errorf("%w. Still catching up: %s. Down: %s. Start what is down, or else replace it all in one command, or remove it all as lost",
 		errUnready, strings.Join(cluster.Names(unready), ", "), strings.Join(cluster.Names(unheard), ", "))
 }
 

@@ -183,15 +183,16 @@ func TestNoRetentionIsLengthenedBehindAQuorumOfAnEarlierMap(t *testing.T) {
 	})
 }
 
-func TestTwoLostNodesAreReplacedInTurnAfterAPowerCut(t *testing.T) {
-	OpenBug(t, "lost-zone-cannot-be-replaced-after-a-power-cut")
+func TestTwoLostNodesAreReplacedTogetherAfterAPowerCut(t *testing.T) {
 	unproved := func(_ cluster.Node, status *protocol.NodeStatus) { status.Votes = false }
 	withStandIns(t, 5, unproved, func(s *standIns) {
-		s.stop["n0"]()
-		s.stop["n1"]()
-		lost := s.node("n0")
-		if _, err := Change(s.ctx, s.admin, Replace(lost, lost.Addr, "another")); err != nil {
-			t.Error("the first replacement:", err)
+		var edits []Edit
+		for _, lost := range []cluster.Node{s.node("n0"), s.node("n1")} {
+			s.stop[lost.Name]()
+			edits = append(edits, Replace(lost, lost.Addr, "another "+lost.Name))
 		}
+		_, err := Change(s.ctx, s.admin, edits[0])
+		Equal(t, "one alone is refused, since the other may have a later map", errors.Is(err, ErrNoMajority), true)
+		Must(Change(s.ctx, s.admin, Together(edits...)))
 	})
 }
