@@ -151,7 +151,7 @@ func printHealth(w io.Writer, health clusterStatus) error {
 		if node.Problem != "" {
 			fmt.Fprintf(w, "%s: %s\n", render.Name(node.Name), render.Line(node.Problem))
 		}
-		if node.Status == nil && node.State == cluster.Leaving && node.Name != health.Absent {
+		if node.Status == nil && node.State == cluster.Leaving && !node.Drained && node.Name != health.Absent {
 			fmt.Fprintf(w, "%s: takes no records, but an emptied node would wait for it: start it, or run `admin remove --lost`\n", render.Name(node.Name))
 		}
 		if node.Slow != "" {

@@ -42,6 +42,9 @@ func (m *Map) statements() []string {
 		if n.Absent {
 			all = append(all, fmt.Sprintf("node %s is absent", n.Name))
 		}
+		if n.Drained {
+			all = append(all, fmt.Sprintf("node %s holds no room", n.Name))
+		}
 	}
 	for _, c := range m.Credentials {
 		all = append(all, fmt.Sprintf("credential %s: %q, %s", c.ID, c.Name, c.Grant()))

@@ -111,17 +111,19 @@ func TestACutOffNodeKeepsTheClusterFromBeingWhole(t *testing.T) {
 }
 
 func TestAnEmptiedNodeCatchesUpWhileADrainedOneIsOff(t *testing.T) {
-	OpenBug(t, "drained-node-that-is-off-holds-up-a-refill")
-	for _, off := range []bool{false, true} {
+	for _, ended := range []bool{false, true} {
 		withCluster(t, 4, func(r *rig) {
 			r.record("r", 1, 10, "x")
-			r.drain("n0", func() {})
-			if off {
-				r.kill("n0")
-			}
+			r.edit(membership.Drain("n0"))
+			r.awaitWhole()
+			r.edit(func(m *cluster.Map) error { m.Nodes[0].Drained = ended; return nil })
+			r.kill("n0")
 			r.wipe("n1")
-			if !r.readyWithin(5*time.Minute, "n1") {
-				r.Errorf("the emptied node isn't ready; the drained one is off: %v", off)
+			Equal(r.T, "the emptied node is ready", r.readyWithin(time.Minute, "n1"), ended)
+			if ended {
+				Equal(r.T, "what it holds", r.holds("n1", "r"), 10)
+				r.kill("n2")
+				r.expect("r", "x1-10 closed")
 			}
 		})
 	}

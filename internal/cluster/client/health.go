@@ -31,6 +31,8 @@ type NodeHealth struct {
 	Addr  string        `json:"addr"`
 	Zone  string        `json:"zone,omitempty"`
 	State cluster.State `json:"state"`
+	// Drained is as in cluster.Node.
+	Drained bool `json:"drained,omitempty"`
 	// Problem says why the node keeps the cluster from being whole, if it does.
 	Problem string `json:"problem,omitempty"`
 	// Slow says how the node is far slower than the others, if it is. That leaves the cluster whole.
@@ -91,7 +93,7 @@ func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration, d
 	slow := slowNodes(statuses)
 	health := Health{Map: m.Version, Level: m.Level, Whole: true}
 	for _, node := range m.Nodes {
-		h := NodeHealth{Name: node.Name, Addr: node.Addr, Zone: node.Zone, State: node.State, Status: statuses[node.Name]}
+		h := NodeHealth{Name: node.Name, Addr: node.Addr, Zone: node.Zone, State: node.State, Drained: node.Drained, Status: statuses[node.Name]}
 		h.Slow = slow[node.Name]
 		if h.Status == nil {
 			h.Problem = down[node.Name].Error()

@@ -151,3 +151,17 @@ func TestAnEmptiedNodeThatIsFullHoldsUpOnlyItsOwnRemoval(t *testing.T) {
 		Equal(t, "its removal waits", errors.Is(s.move(Remove(s.node("n0"))), context.DeadlineExceeded), true)
 	})
 }
+
+func TestAMapSaysThatADrainHasEndedUntilTheNodeMayTakeRecordsAgain(t *testing.T) {
+	for since, edit := range map[string]Edit{"it is active": SetState("n0", cluster.Active), "it is a spare": Drain("n1")} {
+		withStandIns(t, 4, hearingAll, func(s *standIns) {
+			Must(Change(s.ctx, s.admin, Drain("n0")))
+			Equal(t, "at its start", s.node("n0").Drained, false)
+			Check(AwaitDrained(s.ctx, s.admin, "n0", func([]string) {}))
+			Must(Change(s.ctx, s.admin, Revoke("x")))
+			Equal(t, "at its end", s.node("n0").Drained, true)
+			Must(Change(s.ctx, s.admin, edit))
+			Equal(t, "once "+since, s.node("n0").Drained, false)
+		})
+	}
+}
