@@ -1,13 +1,13 @@
-# A drained node that is off holds up a refill
+# A drained node that was off held up a refill
 
-**Open.** Found by the model that went through the leads on nodes, and shown again on real processes.
+**Found by** the model that went through the leads on nodes, and shown again on real processes.
 
-**How it shows.** Of four nodes, one is drained and switched off, and another is emptied. That one doesn't vote, and `status --wait` doesn't end. Rooms are still answered.
+**How it showed.** Of four nodes, one was drained and switched off, and another was emptied. That one didn't vote. Rooms were still answered.
 
-**Cause.** No map says that a drain has ended, so the emptied node can't tell that the other holds nothing.
+**Cause.** No map said that a drain had ended, so the emptied node couldn't tell that the other held nothing.
 
-**What was done.** `status` names the way out, which is `admin remove --lost`. Beside a refill that command noted a loss, and after [a later fix](loss-beside-a-removal-leaves-no-gap.md) every closed room was then refused as `gap`. It now notes none if each room has a home that has settled. `TestADrainedNodeThatHoldsUpARefillGoesWithNoLoss` failed without that.
+**Fix.** From level 4, `admin drain` ends by marking the node `drained` in the map, on the evidence on which `remove` would drop it. Any change that lets it take records again drops the mark. A refill does without such a node. It is no lone witness of a vote either: it only breaks ties, among three or more active nodes, so every quorum has another of those.
 
-**Not built.** A refill could do without a leaving node on that same ground. But that covers only records: the node may also be the other witness of a recorder on the roll, or of a vote. A wait that one command ends is the lesser harm.
+**Test.** `TestAnEmptiedNodeCatchesUpWhileADrainedOneIsOff` in `internal/capture/node`, which was expected to fail, and `TestAMapSaysThatADrainHasEndedUntilTheNodeMayTakeRecordsAgain` in `internal/cluster/membership`.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run TestAnEmptiedNodeCatchesUpWhileADrainedOneIsOff`
+**Cost, and what is left.** One more change of the map. A drain that was interrupted, or that ended before the upgrade, has to be run again for the mark. The cluster isn't whole while any of its nodes is off, so `status --wait` still waits. `admin remove --lost` ends that, and [notes no loss](loss-beside-a-removal-leaves-no-gap.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnEmptiedNodeOutvotesNoNodeThatStays`. It fails without the fix, and the tester's script no longer shows the bug.
 
-**Cost, and what is left.** Two such nodes can't be replaced one by one: remove both, and add others. A model tester met that after a power cut of all nodes, and the error now says it.
+**Cost, and what is left.** Two such nodes can't be replaced one by one, so [`replace` takes several](lost-zone-cannot-be-replaced-after-a-power-cut.md).

@@ -12,6 +12,6 @@ Status: fixed
 
 **Test:** `TestWhatAnyRestoreOfAllNodesHasLostIsAGap` and `TestARestartBeginsNoSession` in `internal/capture/node`.
 
-**Cost:** About 30 bytes in each reply to a vouch. A rollback that lost only the two seconds since the last such reply still escapes the recorder.
+**Cost:** About 30 bytes in each reply to a vouch. A rollback of only the two seconds since the last such reply [escaped the recorder](short-rollback-escapes-a-live-recorder.md), until acknowledgements had the wear too.
 
 **What failed on the way:** On paper, a recorder that tells the node of its loss: any recorder's credential could then keep every node refilling.
