@@ -31,6 +31,8 @@ Three facts speak against a life that b alone knows: the memory, c's hearing the
 
 The first and last rows were run, and the others follow from them. "Refused" is only for what a lost run could change: a room that begins later, and a split from before, are answered.
 
+The first form asked c to have heard the stop beside the memory too. A test on real processes then got a refusal, in a cluster that was under a second old. The memory covers that life, so c need only have been up since it: that is what rules out a life elsewhere.
+
 Three more were dropped on paper:
 
 - c's hearing b hang up too. A proxy that cuts c off closes that connection as well.

@@ -88,7 +88,14 @@ func TestARestartThatOneWitnessAloneConfirmsHidesNoSplit(t *testing.T) {
 // has restarted while another is down. What to do: delete `data.wear` after restoring a volume.
 func TestAnOrdinaryRestartBesideADeadNodeIsAnswered(t *testing.T) {
 	for how, stop := range map[string]func(r *rig){
-		"both at once":    func(r *rig) { r.kill("n1", "n0") },
+		"both at once": func(r *rig) { r.kill("n1", "n0") },
+		"beside a peer that missed the stop": func(r *rig) {
+			r.cut("n2", "n0", "n1")
+			time.Sleep(time.Second)
+			r.kill("n1", "n0")
+			time.Sleep(5 * time.Second)
+			r.heal()
+		},
 		"a new machine":   func(r *rig) { r.kill("n1"); time.Sleep(5 * time.Second); r.reboot("n0") },
 		"both the others": func(r *rig) { r.kill("n1"); time.Sleep(5 * time.Second); r.kill("n0", "n2"); r.start("n2") },
 		"a new machine after a restart": func(r *rig) {

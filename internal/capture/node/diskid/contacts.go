@@ -1,6 +1,7 @@
 package diskid
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,11 +12,11 @@ import (
 
 // contact is what has passed between the node and a peer in this life.
 type contact struct {
-	last     time.Time // its last call or answer
-	knowsMap bool      // it has answered with a past of its own, and no doubt of its map
-	lossy    bool      // it has said so
-	rebornAt uint64    // the map under which this node had last settled, when that one took a new incarnation
-	idle     bool      // it takes no records, and this node has fetched those that it had
+	first, last time.Time // of its calls and answers
+	knowsMap    bool      // it has answered with a past of its own, and no doubt of its map
+	lossy       bool      // it has said so
+	rebornAt    uint64    // the map under which this node had last settled, when that one took a new incarnation
+	idle        bool      // it takes no records, and this node has fetched those that it had
 }
 
 func (w *Wear) meet(name string, change func(*contact)) {
@@ -55,7 +56,10 @@ func (w *Wear) contactOf(n cluster.Node) contact {
 // touch notes a peer's call or answer.
 func (w *Wear) touch(name string) {
 	var returned bool
-	w.meet(name, func(c *contact) { c.last, returned = time.Now(), slices.Contains(w.outlived, name) })
+	w.meet(name, func(c *contact) {
+		c.last, returned = time.Now(), slices.Contains(w.outlived, name)
+		c.first = cmp.Or(c.first, c.last)
+	})
 	if returned {
 		w.NoteSilences()
 	}

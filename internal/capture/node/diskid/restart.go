@@ -3,6 +3,7 @@ package diskid
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/cluster"
@@ -14,7 +15,7 @@ import (
 // readers are told that it may alone hold what was saved while the disk lay unused, unless two of these speak against that:
 //
 //   - The machine's memory has the disk's wear.
-//   - A peer has heard the last life stop.
+//   - A peer has heard the last life stop. Beside the memory, which covers that life, it need only have been up since then.
 //   - The partner had fallen silent before that stop, and no such peer has heard it since.
 
 // restart is what is known of this life's start, under Wear.mu.
@@ -23,6 +24,7 @@ type restart struct {
 	peers      []string       // that its map had
 	remembered bool
 	heardStop  bool
+	stayedUp   bool     // some peer has, since an earlier life
 	heardSince []string // see protocol.WitnessReply
 
 	earlier map[string]protocol.Lapse // as found under meta.Unconfirmed
@@ -73,16 +75,19 @@ func (w *Wear) unconfirmed() (lapses map[string]protocol.Lapse) {
 func (w *Wear) isConfirmedWithout(peer string) bool {
 	r := &w.restart
 	wasGone := slices.Contains(w.noWitnesses, peer) && !slices.Contains(r.heardSince, peer)
-	return r.remembered && r.heardStop || wasGone && (r.remembered || r.heardStop)
+	return r.remembered && (r.stayedUp || wasGone) || r.heardStop && wasGone
 }
 
 // hearOfRestart takes in a peer's answer.
-func (w *Wear) hearOfRestart(heardStop bool, heardSince []string) {
+func (w *Wear) hearOfRestart(isFirst, heardStop bool, reply *protocol.WitnessReply) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if r := &w.restart; heardStop && !r.heardStop {
-		r.heardStop, r.heardSince = true, heardSince
+	r := &w.restart
+	if heardStop && !r.heardStop {
+		r.heardStop, r.heardSince = true, reply.HeardSince
 	}
+	// Only a first answer counts, since two machines' clocks drift apart.
+	r.stayedUp = r.stayedUp || heardStop || isFirst && reply.Known > time.Since(w.opened)
 	if w.judged {
 		_ = w.keepUnconfirmed(w.store.SetMeta) // the next answer tries again
 	}
@@ -99,6 +104,11 @@ func (w *Wear) keepUnconfirmed(save func(key string, value []byte) error) error 
 		w.restart.stored = lapses
 	}
 	return err
+}
+
+// Known is protocol.WitnessReply.Known, for a caller that the node has heard.
+func (w *Wear) Known(caller string) time.Duration {
+	return time.Since(w.contactOf(cluster.Node{Name: caller}).first)
 }
 
 // HeardSince is protocol.WitnessReply.HeardSince, for a caller that the node has heard stop.

@@ -43,6 +43,9 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 		return Word{}, errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
 	}
 	w.touch(peer.Name())
+	w.mu.Lock()
+	isFirst := !w.answered[peer.Name()]
+	w.mu.Unlock()
 	if reply.Own != (protocol.Wear{}) {
 		_, err = w.Witness(peer.Name(), reply.Own)
 		w.mu.Lock()
@@ -60,7 +63,7 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 	}
 	heardTheStop := reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation && !slices.Contains(w.noWitnesses, peer.Name())
 	w.hearFounding(reply.Founding)
-	w.hearOfRestart(err == nil && heardTheStop, reply.HeardSince)
+	w.hearOfRestart(isFirst, err == nil && heardTheStop, &reply)
 	if err == nil && heardTheStop {
 		w.proven.Store(true)
 	}
