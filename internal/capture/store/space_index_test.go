@@ -10,7 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/pack/packtest"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -71,5 +75,21 @@ func TestMarksAreWrittenAgainWithLessFreeThanTheyTake(t *testing.T) {
 			return bytes.Contains(Must(io.ReadAll(file)), noise(rooms+100, markBytes)[:32])
 		})
 		Equal(t, "a replaced mark is on the disk", holdsReplaced, false)
+	})
+}
+
+func TestAStartInTheReserveTakesWritesOnceThereIsRoom(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs, l := vfs.NewMem(), packtest.NewLog("r", "a", 1, 40)
+		for pos := history.Pos(1); pos <= l.End(); pos++ { // each leaves a table, and some find a compaction due
+			fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 20})
+			s := openOn(t, fs)
+			fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 20, AvailBytes: 4 << 20})
+			time.Sleep(3 * time.Second)
+			put(t, s, l.Run(1, pos, pos))
+			fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 20})
+			time.Sleep(3 * time.Second)
+			Check(s.Close())
+		}
 	})
 }

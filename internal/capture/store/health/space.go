@@ -76,7 +76,7 @@ func (s *Space) BookToFree(bytes int64) (done func(), err error) {
 }
 
 // BookToCompact is BookToFree for a compaction, which can't be put off for good. Once it has failed, so does
-// Book, until it is called again and succeeds. Expiry makes the room meanwhile.
+// Book, until it succeeds or Compacted is called. Expiry makes the room meanwhile.
 func (s *Space) BookToCompact(bytes int64) (done func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,6 +85,13 @@ func (s *Space) BookToCompact(bytes int64) (done func(), err error) {
 	}
 	s.lacked = 0
 	return s.book(bytes), nil
+}
+
+// Compacted says that a compaction has done without a booking.
+func (s *Space) Compacted() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lacked = 0
 }
 
 // has reports whether so many bytes are left beyond the reserve. It needs mu.
