@@ -31,3 +31,19 @@ func TestACompletelyFullDiskFreesFilesHoweverManyRoomsAreDue(t *testing.T) {
 		Equal(t, "some file has gone", bytesUnder(fs, "data/blocks") < before, true)
 	})
 }
+
+// Something else takes each byte that expiry frees, until the store has been opened again.
+func TestOpenBugRecordsThatGoWithNoFloorAreExpiredAndNotDamaged(t *testing.T) {
+	OpenBug(t, "expired-records-with-no-floor-read-as-chain")
+	bubble(t, func(t *testing.T) {
+		fs, l := newSmall(1<<30), packtest.NewLog("r", "a", 1, 10)
+		s := openOn(t, fs)
+		put(t, s, l.Run(1, 1, 10))
+		Check(s.Flush(t.Context()))
+		fs.size.Store(0)
+		time.Sleep(70 * time.Minute)
+		_ = s.Close() // it tells of the full disk
+		fs.size.Store(1 << 30)
+		Equal(t, "damaged", len(holdingOf(openOn(t, fs), l, 1).Damaged), 0)
+	})
+}

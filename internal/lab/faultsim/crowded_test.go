@@ -48,7 +48,7 @@ func (s *spell) fillAllDisks() {
 			continue
 		}
 		gently := s.chance()
-		undo = append(undo, h.ail(&h.drive.full), func() { h.halt(gently)() })
+		undo = append(undo, h.ail(&h.drive.brimming), func() { h.halt(gently)() })
 	}
 	s.until(undo...)
 }

@@ -49,6 +49,7 @@ type ailments struct {
 	slowness  time.Duration // the most that a sync of records takes, beyond the usual
 	hanging   int           // syncs of records don't return
 	full      int           // writes fail
+	brimming  int           // the same, but for the note of floors, for which deleting a file makes room
 	crowded   int           // the disk reports no free space
 	badSyncs  int           // half of the syncs fail
 	badAccess int           // a fifth of the reads and writes fail
@@ -189,7 +190,7 @@ func (m *mount) alter(needsRoom bool, do func(torn bool) error) error {
 		d.blow()
 		d.blow = nil
 		return syscall.EIO
-	case needsRoom && d.full > 0:
+	case needsRoom && d.full+d.brimming > 0:
 		_ = do(true)
 		return syscall.ENOSPC
 	case d.badAccess > 0 && d.random.IntN(5) == 0:
@@ -198,6 +199,13 @@ func (m *mount) alter(needsRoom bool, do func(torn bool) error) error {
 	}
 	d.fuse--
 	return do(false)
+}
+
+// needsRoom reports whether a write to a file fails while the disk is full or brimming.
+func (d *drive) needsRoom(name string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.full > 0 || name != dataDir+"/floors.new"
 }
 
 // atomically is alter for a change that can't be torn.
@@ -218,7 +226,7 @@ func (m *mount) wrap(name string, f vfs.File, err error) (vfs.File, error) {
 }
 
 func (m *mount) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
-	err = m.atomically(true, func() error {
+	err = m.atomically(m.drive.needsRoom(name), func() error {
 		m.drive.unwritten = slices.DeleteFunc(m.drive.unwritten, func(e extent) bool { return e.name == name })
 		m.drive.remap(name)
 		if name == mergingFile && m.drive.beginsMerge != nil {
@@ -275,7 +283,7 @@ func (m *mount) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil 
 func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	usage := vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}
 	m.drive.change(func() {
-		if m.drive.full+m.drive.crowded > 0 {
+		if m.drive.full+m.drive.brimming+m.drive.crowded > 0 {
 			usage.AvailBytes = 0
 		} else if m.drive.tight {
 			usage.AvailBytes = usage.TotalBytes / 5
@@ -294,7 +302,7 @@ type file struct {
 }
 
 func (f *file) write(b []byte, do func([]byte) (int, error)) (n int, err error) {
-	err = f.mount.alter(true, func(torn bool) error {
+	err = f.mount.alter(f.mount.drive.needsRoom(f.name), func(torn bool) error {
 		if torn {
 			b = b[:f.mount.drive.random.IntN(len(b)+1)]
 		}

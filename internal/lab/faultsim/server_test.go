@@ -120,6 +120,15 @@ func (s *server) failed(err error) {
 		}
 		return w.contested
 	})
+	// A lone copy lapses on a node that is full for a whole retention.
+	for _, room := range s.liveRooms {
+		for _, r := range room.replicas {
+			isLone := func(record *liveRecord) bool { return record.acked.IsZero() && s.tooOld(record.offered, time.Now()) }
+			if s.crowded && errors.Is(err, recorder.ErrExpired) && room.name == failure.Room && r.name == failure.Replica {
+				expected = expected || slices.ContainsFunc(r.records, isLone)
+			}
+		}
+	}
 	if !expected && (failure.Room != erasedRoom || !errors.Is(err, recorder.ErrErased)) && (!failure.Recovered || !s.torn) {
 		s.violate(liveness, "%s fails a log that has no other writer: %v", s.name, err)
 	}
