@@ -497,7 +497,7 @@ With no registry the probe always has a killed recorder, which excuses refusals 
 | 1. A node acknowledges only what it can spell out | Kept, by `ingest.bears`, and for imports by `founded`. Expiry keeps the values at a floor. |
 | 2. A sum of the records, and each edit applied back | Kept. A pack that fails is sent whole. |
 | 3. Every reader checks the chain | Kept for questions, visits and exports: `short.Speller` is the only way to records. **Not for the stream,** see below. |
-| 4. Only copies that can be spelled out count | Kept for lost or rotten records. **Not for a record that memory has spoilt in a period that stays short:** it passes the merge and the scrub, and a peer copies it. [That is open](bugs/spoilt-short-block-counts-as-a-copy.md). It can end in a loss, and never in a wrong answer. |
+| 4. Only copies that can be spelled out count | Kept for lost or rotten records. **Not for a record that memory has spoilt in a period that stays short:** it passes the merge and the scrub, and a peer copies it. [That has been fixed](bugs/spoilt-short-block-counts-as-a-copy.md). It can end in a loss, and never in a wrong answer. |
 | 5. Forget only to get a second copy | Mostly. A log also forgets for a third home, at most once in 10 s, which costs only bytes. |
 | 6. Older readers never get marks as values | Kept: nodes spell out for all but the stream and a peer that asks, and no short record is sent below level 3. |
 

@@ -55,7 +55,7 @@ By list prices, spelling out is the cheaper: 6.6 bytes cost about $1,200 a month
 
 What a period that stays short gives up:
 
-- Its chains are checked by its readers, a sweeper's visits among them. The merge, the scrub and the stream check none, so [a spoilt block counts as a copy](bugs/spoilt-short-block-counts-as-a-copy.md) until then.
+- Its chains are checked by its readers, a sweeper's visits among them. The merge and the stream check none. Nor did the scrub, so [a spoilt block counted as a copy](bugs/spoilt-short-block-counts-as-a-copy.md) until then.
 - A record that loses every copy takes those that rest on it, for the whole retention. Joined spans state fewer chain hashes, so damage reaches to the checkpoints on both sides.
 - A refill copies short blocks only of the younger half of the retention. A peer spells out the older ones.
 
