@@ -127,11 +127,10 @@ func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRu
 			return s.tellSealed(id, end, err)
 		})
 	}
-	if err != nil || len(gone.Recorders) == 0 {
-		return err
+	if err == nil && len(gone.Recorders) > 0 {
+		_, err = fmt.Fprintf(s.app.Stdout, "recorders that %s waited for: %d\n", outcome, len(gone.Recorders))
 	}
-	_, err = fmt.Fprintf(s.app.Stdout, "recorders that %s waited for: %d\n", outcome, len(gone.Recorders))
-	return err
+	return cmp.Or(err, gone.Spared())
 }
 
 // sealServer leaves the named log for last, so that a run that fails can be repeated.

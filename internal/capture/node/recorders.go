@@ -21,6 +21,9 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	if request.Yields && request.Echo != (protocol.Token{}) { // before an echo it may have heard no node
 		n.shedder.Heed(request.Shed, time.Now())
 	}
+	if n.view.Map().Level >= protocol.RegistryEntryLevel {
+		n.roll.RememberRegistry(from.Prefix, &request)
+	}
 	reply, err := n.roll.Vouch(ctx, from, request)
 	reply.Map, reply.Refuses = n.view.Map().Version, n.wear.Behind() && !n.standing.mayAcknowledge()
 	reply.Incarnations, reply.Shedding = n.wear.Incarnations(), n.shedding()
@@ -95,6 +98,7 @@ func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
 	})
 	n.workers.Go(func() { n.rollFile.Keep(ctx) })
 	n.workers.Go(func() { n.roll.Tend(ctx, n.cluster, n.name, n.standing.sinceAllAnswered) })
+	n.workers.Go(func() { n.roll.ShareNewcomers(ctx, n.cluster) })
 	n.workers.Go(func() { n.roll.WatchHangUps(ctx, n.cluster) })
 	n.workers.Go(func() {
 		select {

@@ -106,19 +106,6 @@ func TestARegistryThatCantBeReadProvesNothing(t *testing.T) {
 	}
 }
 
-// Until the nodes have found it dead, it may only be slow, and have the row of a server that they have never heard.
-func TestADeadRegistryCostsNothingWhileAllAreHeard(t *testing.T) {
-	withProduct(t, func(p *product) {
-		p.hideNothing(p.host("home"))
-		p.table.Set(time.Hour, false)
-		p.takesUnder(2100*time.Millisecond, "the first answer", func() { p.expectBare("the first answer", "agree") })
-		for range 5 {
-			p.takesUnder(100*time.Millisecond, "a later one", func() { p.expectBare("a later answer", "agree") })
-			time.Sleep(3 * time.Second)
-		}
-	})
-}
-
 func TestOneRecorderThatCantReadTheRegistryIsPassedOver(t *testing.T) {
 	withProduct(t, func(p *product) {
 		home, stuck := p.host("home"), &lagging{Table: p.table}

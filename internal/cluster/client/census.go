@@ -38,13 +38,16 @@ func (c *Client) TakeCensus(ctx context.Context, since time.Time) (_ source.Sour
 
 // unlistedByTheSilent says who may hold a room that no node knows, for longer than capture may lag.
 func (s *census) unlistedByTheSilent(ctx context.Context) error {
-	if s.owing.isNobody() {
+	if s.owing.isNothing() {
 		return nil
 	}
 	lately, err := s.musterEverywhere(ctx, source.Lately)
 	silent := source.NameRecorders(source.ErrUnheard, append(lately.labels, labels(lately.registered)...))
 	if err != nil || lately.anyUnregistered() {
 		return cmp.Or(err, silent)
+	}
+	if unread := slices.DeleteFunc(lately.registries, func(e protocol.Enrolled) bool { return e.For <= protocol.MaxLag }); len(unread) > 0 {
+		return unreadable(unread)
 	}
 	for _, registry := range registriesOf(lately.registered) { // if that can be read, the nodes have opened the runs of its rows
 		if _, err := s.readRegistryUnlessDown(ctx, protocol.RegistryQuery{Registry: registry, Room: anyRoom}); err != nil {
@@ -110,7 +113,7 @@ func (s *census) FreshHead(ctx context.Context, room string, replicas []string) 
 
 // Muster implements source.Musterer, for the moment of the census.
 func (s *census) Muster(ctx context.Context, room string, reach source.Reach) error {
-	if s.owing.isNobody() {
+	if s.owing.isNothing() {
 		return nil
 	}
 	request := s.musterRequest(room, reach)
@@ -123,7 +126,7 @@ func (s *census) Muster(ctx context.Context, room string, reach source.Reach) er
 
 // CallRoll implements source.RollCaller, for the moment of the census.
 func (s *census) CallRoll(ctx context.Context, room string) error {
-	if s.owing.isNobody() || s.calledInVain.Load() {
+	if s.owing.isNothing() || s.calledInVain.Load() {
 		return s.Muster(ctx, room, source.Now)
 	}
 	silent := s.Client.CallRoll(ctx, room)

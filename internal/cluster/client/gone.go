@@ -21,12 +21,15 @@ const SealWorkers = 512
 type Gone struct {
 	Logs      []protocol.SilentLog // in order; one with several silent recorders is there once for each
 	Recorders []protocol.Enrolled
+	// Unread are silent too, but not to be sealed yet, nor are their logs: their registry can't be read, and that is the only record of some
+	// of their runs. If it is among the Recorders it is given up, and the next seal takes them.
+	Unread []protocol.Enrolled
 	// Outage is set if so many recorders or nodes are out of reach that the network is the likelier cause.
 	Outage error
 }
 
 // Empty reports whether there is nothing to seal.
-func (g *Gone) Empty() bool { return len(g.Logs) == 0 && len(g.Recorders) == 0 }
+func (g *Gone) Empty() bool { return len(g.Logs) == 0 && len(g.Recorders)+len(g.Unread) == 0 }
 
 // LogIDs lists the logs in order, each once.
 func (g *Gone) LogIDs() (ids []protocol.LogID) {
@@ -47,18 +50,40 @@ func (c *Client) FindGone(ctx context.Context, longerThan time.Duration) (*Gone,
 	if err != nil {
 		return nil, err
 	}
-	recent := map[protocol.LogID]bool{}
+	spared := map[protocol.LogID]bool{}
 	for _, log := range logs {
-		recent[log.Log] = recent[log.Log] || log.For <= longerThan
+		spared[log.Log] = spared[log.Log] || log.For <= longerThan || all.hasUnreadRows(all[log.Session])
 	}
-	logs = slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return recent[log.Log] })
-	return &Gone{Logs: logs, Recorders: all.absent(longerThan), Outage: all.outage(c.Map(), unreached)}, nil
+	gone := &Gone{Logs: slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return spared[log.Log] }), Outage: all.outage(c.Map(), unreached)}
+	for _, e := range all.absent(longerThan) {
+		if all.hasUnreadRows(e) {
+			gone.Unread = append(gone.Unread, e)
+		} else {
+			gone.Recorders = append(gone.Recorders, e)
+		}
+	}
+	return gone, nil
+}
+
+// hasUnreadRows reports whether a recorder's registry is silent, and hasn't been given up.
+func (r roll) hasUnreadRows(e protocol.Enrolled) bool {
+	registry, known := r[e.About.RegistrySession()]
+	return known && !e.IsRegistry() && !registry.Turn.Excused() && registry.For > protocol.MaxLag
+}
+
+// Spared says why some recorders were left unsealed, or is nil.
+func (g *Gone) Spared() error {
+	if len(g.Unread) == 0 {
+		return nil
+	}
+	return fmt.Errorf("not sealed: %s, whose rooms only the registry may know. No server can read that now. Start one that can, and seal again. "+
+		"If the registry is lost for good, sealing again gives those rooms up", nameSilent(g.Unread))
 }
 
 // outage says why a silence looks like the network's. Killed recorders count for
 // less than those that are cut off, since a server that keeps crashing leaves many.
 func (r roll) outage(m *cluster.Map, unreached []cluster.Node) error {
-	silent := r.absent(0)
+	silent := slices.DeleteFunc(r.absent(0), protocol.Enrolled.IsRegistry)
 	heard := len(r.awaited()) - len(silent)
 	cutOff := len(slices.DeleteFunc(slices.Clone(silent), func(e protocol.Enrolled) bool { return e.HungUp }))
 	switch {

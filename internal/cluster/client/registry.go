@@ -39,7 +39,7 @@ func (c *Client) holdersAmong(ctx context.Context, room string, found owing) ([]
 // holdersIn is holdersAmong, given a way to take a view with all that is saved.
 func (c *Client) holdersIn(ctx context.Context, room string, found owing, look func() (*view, error)) ([]protocol.Session, error) {
 	unheard := found.registered
-	registries := slices.Compact(slices.Sorted(slices.Values(append(registriesOf(unheard), found.forLastNodes...))))
+	registries := slices.Compact(slices.Sorted(slices.Values(registriesOf(slices.Concat(unheard, c.covering(room, found.registries))))))
 	if slices.Contains(registries, 0) {
 		return nil, errUnregistered
 	}
@@ -96,8 +96,8 @@ func (v *view) holdersAmong(unheard []protocol.Enrolled) (holders []protocol.Ses
 }
 
 // passOver returns the outcome of a roll call that some recorders haven't answered: nil if none of them holds a run of the room.
-func (c *Client) passOver(ctx context.Context, room string, unheard []protocol.Enrolled, silent error) error {
-	switch holders, err := c.holdersAmong(ctx, room, owing{registered: unheard}); {
+func (c *Client) passOver(ctx context.Context, room string, unheard owing, silent error) error {
+	switch holders, err := c.holdersAmong(ctx, room, unheard); {
 	case err == nil && len(holders) == 0:
 		return nil
 	case err == nil, ctx.Err() != nil, errors.Is(err, errUnregistered), errors.Is(err, errMayHoldARun):

@@ -100,13 +100,13 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 	case len(call.awaited()) > 0:
 		var silent error = &source.RecordersError{Err: call.silence(), Recorders: labels(call.awaited())}
 		if !m.MaySave(unheard) && ctx.Err() == nil {
-			silent = c.passOver(ctx, room, call.awaited(), silent)
+			silent = c.passOver(ctx, room, owing{registered: call.awaited(), registries: call.registries()}, silent)
 		}
 		return cmp.Or(ctx.Err(), silent)
 	case m.MaySave(unheard): // a recorder may be known to those alone
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}
-	return c.ruleOutStrangers(ctx, room)
+	return c.ruleOutStrangers(ctx, room, call.registries())
 }
 
 // newsOf returns the entries of some nodes' rolls that call for more waiting than those known. A node that is slow to list them counts as down.

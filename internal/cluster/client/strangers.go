@@ -3,25 +3,36 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // A server that no node has heard is on no roll, and only its rows tell of it. So a roll call that everyone has answered
-// still reads the registries. A sweeper's doesn't: it gives no agreement, and the nodes read all rows every two seconds.
+// still reads the registries, and one that can't be read counts as a silent recorder.
 
-// ruleOutStrangers ends such a call. It fails if a row of the room has a run that no node has. A registry that can't be read leaves the roll to decide.
-func (c *Client) ruleOutStrangers(ctx context.Context, room string) error {
-	if c.Map().Level < protocol.RegistryLevel || c.wire.View().Config().Role.OnlySweeps() {
-		return ctx.Err()
-	}
-	request := c.musterRequest(room, source.Now) // which nobody has vouched since, so that it lists them all
-	request.AtOnce = true
-	everyone, _ := askAny(ctx, c, c.quickest(room, c.candidates(room)), musterCall(request)) // a failure leaves none to read
-	var rows []protocol.Row
-	for _, registry := range registriesOf(everyone.Registered) {
-		more, _ := c.readRegistryUnlessDown(ctx, protocol.RegistryQuery{Registry: registry, Room: room, BrieflyIfDown: true})
+// covering returns those of some registries' entries that a roll call for a room must read. A sweeper gives
+// no agreement, so it leaves out those whose rows the nodes have read lately, as they do every two seconds.
+func (c *Client) covering(room string, registries []protocol.Enrolled) []protocol.Enrolled {
+	return slices.DeleteFunc(slices.Clone(registries), func(e protocol.Enrolled) bool {
+		return !e.About.Scope.Covers(room) || c.onlySweeps() && e.For <= protocol.MaxLag
+	})
+}
+
+func (c *Client) onlySweeps() bool { return c.wire.View().Config().Role.OnlySweeps() }
+
+// ruleOutStrangers ends such a call, given the entries of the registries that the nodes haven't read since.
+// It fails if a row of the room has a run that no node has.
+func (c *Client) ruleOutStrangers(ctx context.Context, room string, unread []protocol.Enrolled) error {
+	rows := c.rowsWithNoEntry(ctx, room)
+	for _, registry := range registriesOf(c.covering(room, unread)) {
+		more, err := c.readRegistryUnlessDown(ctx, protocol.RegistryQuery{Registry: registry, Room: room, BrieflyIfDown: true})
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			return unreadable(unread)
+		}
 		rows = append(rows, more...)
 	}
 	if len(rows) == 0 {
@@ -37,4 +48,25 @@ func (c *Client) ruleOutStrangers(ctx context.Context, room string) error {
 		}
 	}
 	return nil
+}
+
+// unreadable is the silence of some registries.
+func unreadable(registries []protocol.Enrolled) error {
+	const detail = "no server can read the registry, which may tell of one that no node has heard; if it is out of use, `splitpoint seal --silent-for` ends the wait"
+	return &source.RecordersError{Err: fmt.Errorf("%w (%s)", source.ErrUnheard, detail), Recorders: labels(registries)}
+}
+
+// rowsWithNoEntry is for the one level at which only its recorders tell of a registry. It returns what can be read.
+func (c *Client) rowsWithNoEntry(ctx context.Context, room string) (rows []protocol.Row) {
+	if c.Map().Level != protocol.RegistryLevel || c.onlySweeps() {
+		return nil
+	}
+	request := c.musterRequest(room, source.Now) // which nobody has vouched since, so that it lists them all
+	request.AtOnce = true
+	everyone, _ := askAny(ctx, c, c.quickest(room, c.candidates(room)), musterCall(request))
+	for _, registry := range registriesOf(everyone.Registered) {
+		more, _ := c.readRegistryUnlessDown(ctx, protocol.RegistryQuery{Registry: registry, Room: room, BrieflyIfDown: true})
+		rows = append(rows, more...)
+	}
+	return rows
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"encoding/binary"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 )
@@ -19,6 +21,22 @@ var (
 
 // RegistryLevel is the least at which a recorder names its registry.
 const RegistryLevel cluster.Level = 3
+
+// RegistryEntryLevel is the least at which the roll has an entry for each registry, and a Seat has its Scope.
+const RegistryEntryLevel cluster.Level = 4
+
+// RegistrySession returns the session of the entry that stands for the seat's registry, within its scope.
+func (s Seat) RegistrySession() (id Session) {
+	binary.BigEndian.PutUint64(id[:8], uint64(s.Registry))
+	binary.BigEndian.PutUint64(id[8:], uint64(s.Scope.Digest))
+	return id
+}
+
+// IsRegistry reports whether an entry is no recorder's, but stands for those that only a registry's rows tell of.
+// It is heard whenever a node has read all of them.
+func (e Enrolled) IsRegistry() bool {
+	return e.About.Registry != 0 && e.Session == e.About.RegistrySession()
+}
 
 // RegistryID stands for one generation of one registry. Zero is none.
 type RegistryID uint64

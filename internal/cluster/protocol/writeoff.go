@@ -1,6 +1,9 @@
 package protocol
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // A recorder that is excused though nobody has sent its spool is written off: by a seal, or by a successor that
 // found no spool. It is no longer waited for. But it may have held runs that no node knows, so the roll keeps when.
@@ -10,11 +13,16 @@ import "fmt"
 type Lapse struct {
 	From    int64 // its last vouch for all that it had, or zero if none is known
 	Through int64 // when it was written off
+	// Unread says that its registry couldn't be read just then. Its rows may be deleted since, so no later reading accounts for it.
+	Unread bool `cbor:",omitempty"`
 }
 
 // Merge returns what two nodes know of one write-off. Each vouch is true by itself, so the later stands.
 func (l Lapse) Merge(other Lapse) Lapse {
-	return Lapse{From: max(l.From, other.From), Through: max(l.Through, other.Through)}
+	if l == (Lapse{}) || other == (Lapse{}) {
+		return cmp.Or(l, other)
+	}
+	return Lapse{From: max(l.From, other.From), Through: max(l.Through, other.Through), Unread: l.Unread && other.Unread}
 }
 
 // WriteOff is the Lapse of one recorder, or one that covers those of several.

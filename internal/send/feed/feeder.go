@@ -140,7 +140,7 @@ func (f *feeder) take(line *lines.Line, number uint64) error {
 		return f.takeTags(l, line, number)
 	}
 	if !l.awaited && !l.hasRecords() {
-		f.registration.noteUnopened(line)
+		f.noteUnopened(line)
 	}
 	if line.Members != nil {
 		l.announced = true

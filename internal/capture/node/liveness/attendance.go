@@ -93,6 +93,7 @@ func (r *Roll) note(s *session, request *protocol.VouchRequest) {
 	fresh := now-s.met <= hangUpWithin // or else it may have been held up since before a kill
 	if s.last = now; s.first == 0 {
 		s.first = now
+		r.noteNewcomer(s)
 	}
 	if request.Leaving {
 		turn = protocol.Left
@@ -104,7 +105,7 @@ func (r *Roll) note(s *session, request *protocol.VouchRequest) {
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
 	r.setHungUp(s, s.hungUp && !fresh)
 	r.noteRegistry(s, request.Registry)
-	request.Registry = s.seat.Registry
+	request.Registry, request.Scope = s.seat.Registry, cmp.Or(request.Scope, s.seat.Scope)
 	s.hearsay, s.closed, s.seat = false, 0, request.Seat
 	s.waits = len(request.Behind) == cluster.Partitions && !request.Embedded
 	if len(request.Unsent) < len(s.unsent) {
@@ -151,11 +152,11 @@ func (s *session) succeededBy(heir *session) bool {
 	return s.seat.File == 0 && s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && heir.inherited && heir.first > s.last
 }
 
-// ExcuseSealed takes an operator's word that a run's recorder is gone for good.
+// ExcuseSealed takes an operator's word that a run's recorder is gone for good. One whose rows have yet to be read stays on the roll.
 func (r *Roll) ExcuseSealed(run *protocol.Run) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s, now := r.sessions[run.Claim.Session], r.now(); s != nil && s.awaited() && run.Claim.SealCovers(0) && s.gone(now) {
+	if s, now := r.sessions[run.Claim.Session], r.now(); s != nil && s.awaited() && run.Claim.SealCovers(0) && s.gone(now) && !r.hasUnreadRows(s) {
 		r.writeOff(s)
 	}
 }

@@ -39,6 +39,8 @@ func (c rollCall) putOffBy(s *session) bool { return s.vouched > c.began && s.wa
 func (c rollCall) givesUpOn(s *session, now moment) bool {
 	waited := now - c.began
 	switch {
+	case s.isRegistry(): // the reader has it read
+		return true
 	case !s.connected() || c.putOffBy(s):
 		return now-s.last > protocol.MaxLag || s.killed(now) || waited >= pokeAbsent
 	case s.hasHeldToken(c.muteAfter, now): // it gets a moment, in case it has just been resumed

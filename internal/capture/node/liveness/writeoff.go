@@ -19,7 +19,7 @@ const (
 // lapseOf returns the lapse of a session that is written off at this moment. Like the next two, it needs r.mu.
 func (r *Roll) lapseOf(s *session) protocol.Lapse {
 	now := r.now()
-	return protocol.Lapse{From: r.unixMicro(s.oldest), Through: r.unixMicro(now)}
+	return protocol.Lapse{From: r.unixMicro(s.oldest), Through: r.unixMicro(now), Unread: r.hasUnreadRows(s)}
 }
 
 func (r *Roll) setLapse(s *session, lapse protocol.Lapse) {

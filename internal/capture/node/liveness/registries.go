@@ -1,0 +1,82 @@
+package liveness
+
+import (
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// A server that no node has heard is on no roll, and only its rows tell of it. So each registry has an entry of its own, which
+// stands for all such servers within one prefix. It is stored, merged and sealed like a recorder's, and outlasts those that
+// named it. A whole reading of its rows is its vouch, since the nodes then have a run for each.
+
+// registryName is what people are shown for such an entry.
+const registryName = "the registry"
+
+// RememberRegistry is for a vouch at protocol.RegistryEntryLevel, before Vouch. It gives the request its Scope.
+func (r *Roll) RememberRegistry(prefix cluster.Prefix, request *protocol.VouchRequest) {
+	if request.Registry == 0 {
+		return
+	}
+	request.Scope = protocol.ScopeOf(prefix)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.sessions[request.Session]
+	if isNews := s == nil || s.seat.Registry == 0; isNews || r.registryOf(request.Seat) == nil {
+		r.enrolRegistry(reading{request.Registry, prefix})
+	}
+}
+
+// enrolRegistry sees to it that a registry has an entry for a prefix, and that this is waited for. Like the rest of this file, it needs r.mu.
+func (r *Roll) enrolRegistry(read reading) {
+	seat := read.seat()
+	entry := r.session(seat.RegistrySession())
+	if entry.seat, entry.prefix = seat, &read.prefix; !entry.awaited() {
+		r.awaitRegistry(entry)
+	}
+}
+
+// awaitRegistry enrols an entry, or undoes its seal.
+func (r *Roll) awaitRegistry(entry *session) {
+	entry.last, entry.hearsay = r.now(), false
+	if entry.first == 0 {
+		entry.first = entry.last
+	}
+	r.advance(entry, entry.turn+entry.turn%2, entry.last)
+}
+
+// registryOf returns the entry of a recorder's registry, or nil.
+func (r *Roll) registryOf(seat protocol.Seat) *session {
+	if entry := r.sessions[seat.RegistrySession()]; seat.Registry != 0 && entry != nil && entry.enrolled {
+		return entry
+	}
+	return nil
+}
+
+func (s *session) isRegistry() bool { return s.seat.Registry != 0 && s.id == s.seat.RegistrySession() }
+
+// liesWithin reports whether all of a registered session's rooms are known to have a prefix.
+func (s *session) liesWithin(prefix cluster.Prefix) bool {
+	return prefix == "" || s.seat.Scope == protocol.ScopeOf(prefix) || s.prefix != nil && prefix.Covers(string(*s.prefix))
+}
+
+// hasUnreadRows reports whether a recorder's registry is silent, so that the nodes may lack some of its runs.
+func (r *Roll) hasUnreadRows(s *session) bool {
+	entry := r.registryOf(s.seat)
+	return entry != nil && !entry.liveAt(r.now())
+}
+
+// noteRead takes in a whole reading of the rows within a prefix, which began at some moment.
+func (r *Roll) noteRead(read reading, began moment) {
+	r.enrolRegistry(read)
+	for _, entry := range r.sessions {
+		if entry.seat.Registry != read.registry || !entry.isRegistry() || !entry.liesWithin(read.prefix) {
+			continue
+		}
+		r.awaitRegistry(entry)
+		entry.echoed(began, entry.last, nil)
+		r.awaited.update(entry)
+		entry.heard = time.Now().Add(began - entry.last)
+	}
+}
