@@ -452,26 +452,6 @@ func TestALoadOfANewRoomsEmptySnapshotIsNoJoin(t *testing.T) {
 	})
 }
 
-// Limit: If a replica moves on with no close and lacks no event, `agree` may end with its old run while the new server is cut off.
-// The report's first lines say that a recorder is silent, and it has `silence`. What to do: close each log.
-func TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica(t *testing.T) {
-	known := map[bool]string{}
-	for moves, want := range map[bool]string{true: "drift on b", false: "agree "} {
-		withCluster(t, 3, func(r *rig) {
-			old, away := r.moveWithNoClose(moves)
-			for _, src := range []source.Source{r.reader, r.exported()} {
-				Equal(r.T, "during the cut", r.firstLines(src), "room r: agree: no split in the records read of replicas a and b "+
-					"This covers only what has reached the nodes. A recorder is silent, and a split there would not show.")
-			}
-			known[moves] = r.allKnown()
-			Check(old.Close())
-			r.bringBack(away)
-			Equal(r.T, "after it", r.answer(r.reader), want)
-		})
-	}
-	Equal(t, "what the nodes know after a move", known[true], known[false])
-}
-
 // moveWithNoClose cuts off a recorder that is on the roll. If b moves, it drifts there, and its old log stays open.
 func (r *rig) moveWithNoClose(moves bool) (old *recorder.Log, away *recorder.Recorder) {
 	home, away := r.recorder("home"), r.recorder("away")

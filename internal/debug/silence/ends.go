@@ -129,23 +129,6 @@ func lastChange(l *timeline.Log) time.Time {
 	return l.TimeOfLast(func(record *timeline.Entry) bool { return record.Kind != history.Check })
 }
 
-// AfterTheRunning is for an agreement over running replicas, any of which may have moved with no close. It reports whether
-// the answer is one. The recorders that answer must then send their openings first. No silence refuses, and
-// it is listed for the replicas that lack events, which as a rule only lag.
-func (r *Review) AfterTheRunning() (all Suspicions, anyRuns bool) {
-	if !r.agrees() {
-		return nil, false
-	}
-	for _, l := range r.x.Logs {
-		if l.Running && r.x.IsOpen(l) {
-			if anyRuns = true; r.isBehind(l) {
-				all = append(all, after(l, OnlyListed))
-			}
-		}
-	}
-	return all, anyRuns
-}
-
 // ofStrangers is for a room whose replicas nothing lists. Any recorder that has not vouched since the range ended
 // may have another. That refuses an agreement, and a split if an origin points to one. Any other split only says so.
 func (r *Review) ofStrangers() Suspicions {

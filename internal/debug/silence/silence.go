@@ -9,7 +9,8 @@
 //   - If a recorder hasn't vouched since, for whatever reason and however long: past the end of a replica in use that
 //     has no writer or stands still, in a pause between two runs, where an event seems skipped, behind a snapshot
 //     that no record has made, and anywhere if nothing says who the replicas are. Those are Review.Suspicions, and
-//     Review.Weigh puts a Roll to them.
+//     Review.Weigh puts a Roll to them. For an agreement, so is the end of a running replica that has no record from
+//     after the question (running.go).
 //   - If a recorder that is written off may have held it. That is Review.Lost.
 //
 // Each of those refuses an agreement. A split is refused only by a place that may hold an earlier one, or clear its

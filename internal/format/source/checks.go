@@ -1,6 +1,12 @@
 package source
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// ChecksApart is the least time between two checks that readers get of one replica. It bounds what they cost its host.
+const ChecksApart = 5 * time.Second
 
 type checksKey struct{}
 

@@ -7,16 +7,13 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // A reader that may answer `agree` asks for checks of its room, and the vouch that it waits for follows them.
 
-const (
-	// askedChecksApart bounds what readers cost a host. It is well within protocol.MaxLag.
-	askedChecksApart = 5 * time.Second
-	// reportPatience is how long a vouch waits for a function of Watch, which may leave a turn out.
-	reportPatience = 2 * time.Second
-)
+// reportPatience is how long a vouch waits for a function of Watch, which may leave a turn out.
+const reportPatience = 2 * time.Second
 
 // checkRooms asks for a check of each open log of some rooms, and waits for those that no CatchUp will.
 func (r *Recorder) checkRooms(ctx context.Context, rooms []protocol.RoomDigest) {
@@ -48,7 +45,7 @@ func (l *Log) askForCheck() <-chan struct{} {
 	w, relay := l.watch, l.recorder.relay.Load()
 	relayed := relay != nil && relay.AskForCheck != nil // such a host outlives us, so its steps may be in an earlier run
 	if now := time.Since(l.writer.began); l.err == nil && (relayed || l.steps > 0) && now >= l.askableAfter {
-		l.askableAfter = now + askedChecksApart
+		l.askableAfter = now + source.ChecksApart
 		if relayed {
 			relay.AskForCheck(l.id.Room, l.id.Replica)
 		} else if w != nil {
