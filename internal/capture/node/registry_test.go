@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/table"
@@ -310,7 +312,6 @@ func TestARunThatCameWholeOutOfASpoolIsNotHeldByItsRegisteredHeir(t *testing.T) 
 }
 
 func TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer(t *testing.T) {
-	OpenBug(t, "killed-record-costs-its-rooms-the-registry")
 	withProduct(t, func(p *product) {
 		options := recorder.Options{Name: "record", Registry: p.table, Spool: p.TempDir(), CatchUp: func(context.Context) error { return nil }}
 		applyUpTo := func(last int) *recorder.Recorder {
@@ -335,19 +336,37 @@ func TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer(t *testing.T) {
 	})
 }
 
-// A run that begins in a gap may be closed, and its records given to a new one. In between, only a row tells of them.
-func TestARunThatIsPlacedAnewWaitsForARow(t *testing.T) {
+// A run that begins in a gap may be closed, and its records given to a new one. In between, a row or the new one's claim tells of them.
+func TestARunThatIsPlacedAnewHasARowOrAClaimFirst(t *testing.T) {
+	for _, isDown := range []bool{false, true} {
+		withProduct(t, func(p *product) {
+			p.record("r", 1, 10, "x")
+			p.record("r", 21, 30, "x")
+			second := p.hostWith(recorder.Options{Name: "second", Registry: unkempt{p.table}, OnWarning: func(error) {}})
+			p.table.Set(0, isDown)
+			give(second, "r", 5, 30, "x")
+			for range 5000 {
+				time.Sleep(time.Millisecond)
+				isOpen := slices.ContainsFunc(Must(p.reader.Logs(p.soon(), "r"))[0].Runs, func(r *succession.Run) bool { return !r.Closed })
+				Equal(p.T, "something tells of the run", isOpen || p.table.Len() > 0, true)
+			}
+			Check(second.Close(p.soon()))
+			p.expect("r", "x1-30 closed")
+			Equal(p.T, "it got a row", p.table.Len() == 1, !isDown)
+		})
+	}
+}
+
+func TestALoadOutsideThePrefixLeavesNoRow(t *testing.T) {
 	withProduct(t, func(p *product) {
-		p.record("r", 1, 10, "x")
-		p.record("r", 21, 30, "x")
-		second := p.host("second")
-		p.table.Set(0, true)
-		give(second, "r", 5, 30, "x")
-		time.Sleep(time.Minute)
-		Equal(p.T, "it is closed meanwhile", Must(p.reader.Logs(p.soon(), "r"))[0].Newest().Closed, false)
-		p.table.Set(0, false)
-		Check(second.Close(p.soon()))
-		Equal(p.T, "rows that were written, and are left", fmt.Sprint(p.table.Adds.Load(), p.table.Len()), "1 0")
+		p.closeRoom(p.host("home"))
+		other := p.tenant("other/")
+		_, _ = other.Log("r", "c") // which may have been denied already
+		time.Sleep(15 * time.Second)
+		_ = other.Close(p.soon())
+		time.Sleep(15 * time.Second)
+		Equal(p.T, "rows", p.table.Len(), 0)
+		p.expectBare("the room", "agree")
 	})
 }
 

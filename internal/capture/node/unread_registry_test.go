@@ -80,11 +80,17 @@ func TestASealGivesARegistryUpUntilItIsUsedAgain(t *testing.T) {
 	})
 }
 
+// tenant starts a server whose credential has a prefix.
+func (p *product) tenant(prefix cluster.Prefix) *recorder.Recorder {
+	config := Must(p.admin.Authority.IssueLimited("tenant", cluster.RoleRecorder, cluster.Limits{Prefix: prefix}, p.admin.Map))
+	options := recorder.Options{Registry: p.table, Spool: p.TempDir(), OnError: func(error) {}}
+	return Must(hook.Open(uplink.Cluster(config, p.dialer("tenant")), options))
+}
+
 func TestATenantsRegistryBearsOnlyOnItsOwnRooms(t *testing.T) {
 	for prefix, want := range map[cluster.Prefix]string{"r": "refused", "other/": "agree"} {
 		withProduct(t, func(p *product) {
-			config := Must(p.admin.Authority.IssueLimited("tenant", cluster.RoleRecorder, cluster.Limits{Prefix: prefix}, p.admin.Map))
-			tenant := Must(hook.Open(uplink.Cluster(config, p.dialer("tenant")), recorder.Options{Registry: p.table, Spool: p.TempDir()}))
+			tenant := p.tenant(prefix)
 			p.closeRoom(p.hostWith(recorder.Options{Name: "home"}))
 			p.expectBare("while it can be read", "agree")
 			Check(tenant.Close(p.soon()))

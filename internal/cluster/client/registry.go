@@ -80,14 +80,16 @@ func registriesOf(entries []protocol.Enrolled) (registries []protocol.RegistryID
 }
 
 // holdersAmong fails for an open run that nobody vouches for: it may be one of theirs, from an earlier session or out of a spool.
+// A dead recorder stays among them until its spool is sent. So if all are in their first sessions, a run of any other session is none of theirs.
 func (v *view) holdersAmong(unheard []protocol.Enrolled) (holders []protocol.Session, _ error) {
+	hadOthers := slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return !e.About.First })
 	for _, log := range v.logs {
 		for _, run := range log.Runs {
 			switch {
 			case run.Closed || run.Drained || slices.Contains(holders, run.Session):
 			case slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return e.Session == run.Session }):
 				holders = append(holders, run.Session)
-			case !run.Ended() && !v.live[run.Session]:
+			case !run.Ended() && !v.live[run.Session] && (hadOthers || run.Session == protocol.Session{}):
 				return nil, errMayHoldARun
 			}
 		}

@@ -86,14 +86,18 @@ func (p *pump) woundUp(w *writer) {
 	}
 }
 
+// epochToFollow returns the epoch of a run that takes over from another.
+func (p *pump) epochToFollow(w *writer) uint64 {
+	if w.recovered {
+		return protocol.NextEpoch(w.epoch)
+	}
+	return p.epochAfter(w.epoch)
+}
+
 // renew gives the rest of a numbered run's entries to a new run.
 func (p *pump) renew(w *writer, first history.Pos) {
 	l := w.log
-	if w.recovered {
-		w.ask(protocol.NextEpoch(w.epoch))
-	} else {
-		w.ask(p.epochAfter(w.epoch))
-	}
+	w.ask(p.epochToFollow(w))
 	l.mu.Lock()
 	*w = writer{
 		log: l, turn: w.turn, released: w.released,

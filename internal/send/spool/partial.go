@@ -44,7 +44,23 @@ func (o Orphan) mayLackOpening() bool {
 		return false
 	}
 	closed := slices.ContainsFunc(o.Queues, func(q Leftover) bool { return q.numbers[closedCell] > 0 })
+	if len(o.Queues) == 0 { // they may all have been sent, and have taken the mark of the close along
+		closed = slices.Contains(listSpent(filepath.Dir(o.path)), o.ID())
+	}
 	return !closed || !isGone(withSuffix(o.path, partialSuffix))
+}
+
+// noteIfLastSent is for a queue that is about to be removed. Once an orphan has none left, only the folder can say that it was whole.
+func (s *Spool) noteIfLastSent() {
+	if s.scribe == nil || s.segment != nil || s.damaged || s.partial.Load() {
+		return
+	}
+	s.mu.Lock()
+	isLast := len(s.queues) == 1
+	s.mu.Unlock()
+	if isLast {
+		s.scribe.do(func() error { noteSpent(filepath.Dir(s.path), s.ID()); return nil })
+	}
 }
 
 // notePartial makes that file, or removes the one that an adopter left which couldn't see the segment.

@@ -125,6 +125,7 @@ func (q *Queue) Release(offset uint64) {
 
 // Remove deletes the queue, which must not be used again.
 func (q *Queue) Remove() {
+	q.body.spool.noteIfLastSent()
 	q.removeHeads()
 	q.body.mu.Lock()
 	defer q.body.mu.Unlock()

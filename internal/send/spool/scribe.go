@@ -15,21 +15,25 @@ type scribe struct {
 	file storage
 
 	mu      sync.Mutex
-	pending []patch
+	pending []func() error
 	done    chan struct{} // closed once they are written; nil if none is pending
 	slow    bool          // they have been waited for in vain
 	failed  bool
 }
 
-type patch struct {
-	b      []byte
-	offset int64
+func (sc *scribe) write(b []byte, offset int64) {
+	b = bytes.Clone(b)
+	sc.do(func() error {
+		_, err := sc.file.WriteAt(b, offset)
+		return err
+	})
 }
 
-func (sc *scribe) write(b []byte, offset int64) {
+// do puts any change to the disk in line with the writes.
+func (sc *scribe) do(change func() error) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
-	sc.pending = append(sc.pending, patch{bytes.Clone(b), offset})
+	sc.pending = append(sc.pending, change)
 	if sc.done == nil {
 		sc.done = make(chan struct{})
 		go sc.run()
@@ -40,9 +44,9 @@ func (sc *scribe) run() {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	for len(sc.pending) > 0 {
-		p := sc.pending[0]
+		change := sc.pending[0]
 		sc.mu.Unlock()
-		_, err := sc.file.WriteAt(p.b, p.offset)
+		err := change()
 		sc.mu.Lock()
 		sc.pending, sc.failed = sc.pending[1:], sc.failed || err != nil
 	}

@@ -22,7 +22,7 @@ func spentName(id uint64) string { return spentPrefix + strconv.FormatUint(id, 1
 
 // noteSpent may fail, since not every file system has attributes. A recorder is then only waited for longer.
 func noteSpent(dir string, id uint64) {
-	spent := listSpent(dir)
+	spent := slices.DeleteFunc(listSpent(dir), func(known uint64) bool { return known == id })
 	for _, old := range spent[:max(len(spent)+1-mostSpent, 0)] {
 		_ = unix.Removexattr(dir, spentName(old))
 	}

@@ -8,6 +8,24 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
+func TestAClosedSpoolStaysWholeIfItsHeirIsKilledAfterSendingIt(t *testing.T) {
+	dir := t.TempDir()
+	if err := unix.Setxattr(dir, "user.other", []byte("x"), 0); err != nil {
+		t.Skipf("the file system has no attributes: %v", err)
+	}
+	s := Must(Create(dir, "here", 1<<20))
+	<-s.Named()
+	Must(s.NewQueue([]byte("log")))
+	Check(s.Close())
+	first := Must(Adopt(dir, "here"))[0]
+	first.Queues[0].Remove()
+	first.scribe.finish()
+	Check(first.release()) // as a kill would
+	second := Must(Adopt(dir, "here"))[0]
+	Equal(t, "it may lack a run", second.Partial(), false)
+	Check(second.Close())
+}
+
 func TestAFolderRemembersItsLastSpentSpools(t *testing.T) {
 	dir := t.TempDir()
 	if err := unix.Setxattr(dir, "user.other", []byte("x"), 0); err != nil {

@@ -14,12 +14,12 @@ import (
 // registryName is what people are shown for such an entry.
 const registryName = "the registry"
 
-// RememberRegistry is for a vouch at protocol.RegistryEntryLevel, before Vouch. It gives the request its Scope.
+// RememberRegistry is for a vouch at protocol.RegistryEntryLevel, before Vouch. It gives the request its Scope and First.
 func (r *Roll) RememberRegistry(prefix cluster.Prefix, request *protocol.VouchRequest) {
 	if request.Registry == 0 {
 		return
 	}
-	request.Scope = protocol.ScopeOf(prefix)
+	request.Scope, request.First = protocol.ScopeOf(prefix), request.Replaces == protocol.Session{} && len(request.Earlier) == 0
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.sessions[request.Session]
