@@ -8,7 +8,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-func TestAnAgreementSaysThatAnUnheardRunMayPrecedeALogWithNoRestore(t *testing.T) {
+func TestNoAgreementPassesOverAnUnheardRunBeforeALogWithNoRestore(t *testing.T) {
 	for _, blank := range []bool{true, false} {
 		t.Run(fmt.Sprint("blank ", blank), func(t *testing.T) {
 			withCluster(t, 3, func(r *rig) {
@@ -26,7 +26,7 @@ func TestAnAgreementSaysThatAnUnheardRunMayPrecedeALogWithNoRestore(t *testing.T
 					}
 				}
 				time.Sleep(15 * time.Second)
-				want := map[bool]string{true: "agree  1", false: "refused unflushed 0"}[blank] // the second lacks an event, and stands still
+				const want = "refused unflushed 0"
 				Equal(r.T, "during the cut", r.scoped(r.reader), want)
 				Equal(r.T, "an export", r.scoped(r.exported()), want)
 				r.heal()

@@ -252,18 +252,22 @@ func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing
 				r.outlive()
 				home := r.recorder("home")
 				r.recorder("away")
+				var logs []*recorder.Log
 				for _, replica := range []string{"a", "b"} {
 					log := Must(home.Log("r", replica, c.members...))
 					Check(log.Restore(counterAt(1, 1)))
 					addOne(log, 2, 2)
+					logs = append(logs, log)
 				}
 				if time.Sleep(6 * time.Second); c.cut {
 					r.cut("away", "*")
 				}
-				Equal(r.T, "the answer", r.answer(r.reader), c.want)
-				Equal(r.T, "an export", r.answer(r.exported()), c.want)
 				bounded := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "a", Pos: 3}}
 				Equal(r.T, "with a bound", Must(verdict.Bisect(r.soon(), r.reader, bounded)).Outcome, report.Agree)
+				checkOnceAsked(2, logs...)
+				Equal(r.T, "the answer", r.answer(r.reader), c.want)
+				time.AfterFunc(100*time.Millisecond, func() { checkOnceAsked(2, logs...) }) // an export takes a head first
+				Equal(r.T, "an export", r.answer(r.exported()), c.want)
 				addOne(Must(home.Log("r", "a")), 3, 3)
 				addOne(Must(home.Log("r", "b")), 3, 99)
 				Equal(r.T, "a split", r.answer(r.reader), "misapplied on b")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/recorder"
 )
 
@@ -39,12 +40,16 @@ func (r *rig) amongStrangers() *recorder.Recorder {
 func TestALogWithNoRecordIsNoEarlierSession(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		server := r.amongStrangers()
-		for _, log := range loadNew(server, "a", "b") {
+		logs := loadNew(server, "a", "b")
+		for _, log := range logs {
 			addOne(log, 2, 2)
 		}
 		Must(server.Log("r", "c"))
 		time.Sleep(time.Second)
-		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+		checkOnceAsked(2, logs...)
+		Equal(r.T, "the others", r.reportOf(r.reader, "a", "b").Outcome, report.Agree)
+		checkOnceAsked(2, logs...)
+		Equal(r.T, "the logs in doubt, since that replica may be elsewhere", r.doubted(r.reader), "c")
 	})
 }
 

@@ -93,6 +93,7 @@ func TestARangeHoldsAPauseThatAnOlderSnapshotFollows(t *testing.T) {
 		addOne(logs[0], 3, 3)
 		addOne(b, 3, 3)
 		Equal(r.T, "from inside the pause", r.outcomeSince(r.reader, source.Bound{Replica: "a", Pos: 3}), "unflushed")
+		checkOnceAsked(3, logs[0], b)
 		Equal(r.T, "from after it", r.outcomeSince(r.reader, source.Bound{Replica: "a", Pos: 4}), "agree")
 	})
 }

@@ -96,7 +96,9 @@ func TestANewcomerMayHaveJoinedARoomWithNoListOnASilentRecorder(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
 		Equal(r.T, "an export", r.answer(r.exported()), "refused unflushed")
-		Equal(r.T, "the replicas that it suggests", r.reportOf(r.reader, r.reportOf(r.reader).Others...).Outcome, report.Agree)
+		suggested := r.reportOf(r.reader).Others
+		checkOnceAsked(1, Must(home.Log("r", "a")), Must(home.Log("r", "b")))
+		Equal(r.T, "the replicas that it suggests", r.reportOf(r.reader, suggested...).Outcome, report.Agree)
 		r.heal()
 		r.flush(away)
 		Equal(r.T, "after it", r.answer(r.reader), "misapplied on c")
@@ -448,6 +450,7 @@ func TestALoadOfANewRoomsEmptySnapshotIsNoJoin(t *testing.T) {
 		addOne(a, 1, 1)
 		addOne(b, 1, 1)
 		time.Sleep(time.Second)
+		checkOnceAsked(1, a, b)
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
 	})
 }

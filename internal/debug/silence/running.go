@@ -26,37 +26,39 @@ type Running struct {
 
 // AfterTheRunning is zero for a split.
 func (r *Review) AfterTheRunning() (running Running) {
-	if !r.agrees() {
-		return running
-	}
-	var unshown []*timeline.Log
-	for _, l := range r.x.Logs {
-		if !l.Running || !r.x.IsOpen(l) {
-			continue
-		}
+	for _, l := range r.running() {
 		if running.Any = true; r.isBehind(l) {
 			running.Behind = append(running.Behind, after(l, OnlyListed))
 		}
-		if !r.endsBeforeAnySilence() && !r.hasShownItself(l) {
-			unshown, running.Unshown = append(unshown, l), append(running.Unshown, after(l, source.SomeSilent))
-		}
+	}
+	unshown := slices.DeleteFunc(r.mayHaveMoved(), r.hasShownItself)
+	for _, l := range unshown {
+		running.Unshown = append(running.Unshown, after(l, source.SomeSilent))
 	}
 	isIdle := func(l *timeline.Log) bool { return max(l.Idle, time.Since(l.Given)) > source.ChecksApart }
 	running.MayShow = r.x.Room.Window == nil && !slices.ContainsFunc(unshown, isIdle)
 	return running
 }
 
-func (r *Review) endsBeforeAnySilence() bool {
-	until := r.q.Until.Time
-	return !until.IsZero() && until.Add(scope.ClockSkew).Before(r.x.Room.AllHeard)
+// running lists the running replicas whose ends an agreement takes in.
+func (r *Review) running() []*timeline.Log {
+	return slices.DeleteFunc(slices.Clone(r.x.Logs), func(l *timeline.Log) bool { return !r.agrees() || !l.Running || !r.x.IsOpen(l) })
+}
+
+// mayHaveMoved is running, unless the range ends before any silence.
+func (r *Review) mayHaveMoved() []*timeline.Log {
+	if until := r.q.Until.Time; !until.IsZero() && until.Add(scope.ClockSkew).Before(r.x.Room.AllHeard) {
+		return nil
+	}
+	return r.running()
 }
 
 // hasShownItself reports whether a log's last record was made since the question, or an export's, began. It must
-// have reached the nodes since then too, which no clock that is wrong can feign.
+// have reached the nodes since then too, which no clock that is wrong can feign. Records' times are in milliseconds.
 func (r *Review) hasShownItself(l *timeline.Log) bool {
 	began := r.q.Asked
 	if window := r.x.Room.Window; window != nil {
 		began = window.Through
 	}
-	return !began.IsZero() && !l.Given.Before(began.Truncate(time.Microsecond)) && l.Idle <= time.Since(r.q.Asked)
+	return !began.IsZero() && !l.Given.Before(began.Truncate(time.Millisecond)) && l.Idle <= time.Since(r.q.Asked)
 }

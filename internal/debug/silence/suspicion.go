@@ -122,6 +122,11 @@ func (r *Review) PlacesRefusing(silence source.Silence) ([]source.Missing, error
 		return doubt.Missing, nil
 	}
 	all, err := r.Suspicions()
+	if !r.q.Until.IsZero() { // such a question asks for no checks
+		for _, l := range r.mayHaveMoved() {
+			all = append(all, after(l, source.SomeSilent))
+		}
+	}
 	return all.Places(silence), cmp.Or(traced, err)
 }
 
