@@ -266,7 +266,7 @@ func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing
 				Equal(r.T, "with a bound", Must(verdict.Bisect(r.soon(), r.reader, bounded)).Outcome, report.Agree)
 				checkOnceAsked(2, logs...)
 				Equal(r.T, "the answer", r.answer(r.reader), c.want)
-				time.AfterFunc(100*time.Millisecond, func() { checkOnceAsked(2, logs...) }) // an export takes a head first
+				checkOnceAsked(2, logs...)
 				Equal(r.T, "an export", r.answer(r.exported()), c.want)
 				addOne(Must(home.Log("r", "a")), 3, 3)
 				addOne(Must(home.Log("r", "b")), 3, 99)

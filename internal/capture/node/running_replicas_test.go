@@ -11,13 +11,11 @@ import (
 	"example.com/splitpoint/recorder"
 )
 
-// checkOnceAsked has some counters checked just after the next question has begun, as by a host that checks on demand.
+// checkOnceAsked has some counters checked at the very moment of the question that follows, as by a host that checks on demand.
 func checkOnceAsked(count int, logs ...*recorder.Log) {
-	time.AfterFunc(time.Microsecond, func() {
-		for _, log := range logs {
-			Check(log.Check(counterAt(count, count)))
-		}
-	})
+	for _, log := range logs {
+		Check(log.Check(counterAt(count, count)))
+	}
 }
 
 // The nodes know the same of both, so both are refused.

@@ -13,13 +13,17 @@ import (
 // Replica c closes and the lists drop it, so it is out of use. It comes back on a server that is cut off, and goes wrong there.
 func TestAnAgreementListsWhereAReplicaThatLeftMayHaveComeBack(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
+		home, pod := r.recorder("home"), r.recorder("pod")
+		ask := func(named ...string) string {
+			checkOnceAsked(3, Must(home.Log("r", "a")), Must(home.Log("r", "b")), Must(home.Log("r", "d")))
+			return r.outcomeAndUnheard(named...)
+		}
 		want := func(answer string) {
 			for _, named := range [][]string{{"a", "c"}, nil} {
-				Equal(r.T, fmt.Sprint("the answer for ", named), r.outcomeAndUnheard(named...), answer)
+				Equal(r.T, fmt.Sprint("the answer for ", named), ask(named...), answer)
 			}
-			Equal(r.T, "the answer without c", r.outcomeAndUnheard("a", "b"), "agree")
+			Equal(r.T, "the answer without c", ask("a", "b"), "agree")
 		}
-		home, pod := r.recorder("home"), r.recorder("pod")
 		loadAt(home, 1, "a", "b")
 		c := loadAt(pod, 1, "c")[0]
 		addOne(c, 2, 2)
@@ -31,7 +35,7 @@ func TestAnAgreementListsWhereAReplicaThatLeftMayHaveComeBack(t *testing.T) {
 
 		r.cut("pod", "*")
 		addOne(Must(pod.Log("r", "c")), 3, 77)
-		Equal(r.T, "the answer right after the cut", r.outcomeAndUnheard("a", "c"), "agree c:3")
+		Equal(r.T, "the answer right after the cut", ask("a", "c"), "agree c:3")
 		for _, silence := range []time.Duration{15 * time.Second, 6 * time.Minute} { // within its lease, and afterwards
 			time.Sleep(silence)
 			want("agree c:3")

@@ -235,7 +235,9 @@ func TestEveryAnswerSaysThatAKilledRecorderMayHoldARunBetweenTwo(t *testing.T) {
 			time.Sleep(15 * time.Second)
 			crash(dead)
 			time.Sleep(15 * time.Second)
-			for _, src := range []source.Source{r.reader, r.exported()} {
+			for _, open := range []func() source.Source{func() source.Source { return r.reader }, r.exported} {
+				checkOnceAsked(1, Must(home.Log("r", "a")), Must(home.Log("r", "b")))
+				src := open()
 				Equal(r.T, "the verdict", r.scoped(src), answer)
 				Equal(r.T, "the readers' notes", r.notesOn(src, source.Bound{}), notes)
 			}
