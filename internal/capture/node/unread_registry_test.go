@@ -80,6 +80,29 @@ func TestASealGivesARegistryUpUntilItIsUsedAgain(t *testing.T) {
 	})
 }
 
+// A failover may have lost the row of a server that no node has heard, so it takes a seal to give the old generation up.
+func TestRunningServersTakeUpANewGeneration(t *testing.T) {
+	withProduct(t, func(p *product) {
+		host := func(name string) *recorder.Recorder {
+			return p.hostWith(recorder.Options{Name: name, Registry: p.table, OnWarning: func(error) {}})
+		}
+		home, away := host("home"), host("away")
+		snapshot := p.closeRoom(home)
+		p.table.Recreate()
+		time.Sleep(30 * time.Second)
+		p.expectBare("after the failover", "refused")
+		p.sealGone(p.reader)
+		p.cutOnceSettled()
+		time.Sleep(15 * time.Second)
+		p.expectBare("beside a silent server, which holds nothing", "agree")
+		p.load(away, "a", snapshot).apply(2, 0)
+		p.load(away, "b", snapshot).apply(2, 50)
+		p.expectBare("once it has loaded the room by its rows", "refused")
+		p.bringBack(away)
+		p.expectBare("after the cut", "misapplied u:2 on b")
+	})
+}
+
 // tenant starts a server whose credential has a prefix.
 func (p *product) tenant(prefix cluster.Prefix) *recorder.Recorder {
 	config := Must(p.admin.Authority.IssueLimited("tenant", cluster.RoleRecorder, cluster.Limits{Prefix: prefix}, p.admin.Map))

@@ -29,7 +29,7 @@ const (
 var (
 	ErrUnregistered    = errors.New("the run is neither in the registry nor saved on the nodes")
 	ErrRegistryFails   = errors.New("the registry can't be read, so loads wait for the nodes, and a silent server bears on all rooms")
-	ErrOtherGeneration = errors.New("the registry isn't the one that this recorder began with, and is of no use to it until it is restarted")
+	ErrOtherGeneration = errors.New("the registry has begun a new generation, and is of no use to this recorder until it has told the nodes")
 )
 
 // Registrar is safe for concurrent use.
@@ -40,8 +40,7 @@ type Registrar struct {
 	cluster   uint64 // the hash of its name
 	warn      func(error)
 	isFailing atomic.Bool   // the host has been told so
-	id        atomic.Uint64 // a protocol.RegistryID, once a generation has been met
-	warned    atomic.Bool
+	id        atomic.Uint64 // a protocol.RegistryID, once a generation has been met; or between
 	// nodesLostAt is when a row was last quicker than the nodes in spite of their head start, unless they have won since.
 	nodesLostAt atomic.Pointer[time.Time]
 
@@ -59,16 +58,51 @@ func New(ctx context.Context, registry Registry, link *uplink.Link, warn func(er
 
 // Run learns the generation, answers the nodes and removes rows, for the rest of its life.
 func (r *Registrar) Run() {
-	for r.id.Load() == 0 {
-		if _, err := r.list(r.ctx, anyRoom); err != nil && wait.For(r.ctx, tidyInterval) != nil {
+	for r.ctx.Err() == nil {
+		for r.id.Load() == 0 {
+			if _, err := r.list(r.ctx, anyRoom); err != nil && wait.For(r.ctx, tidyInterval) != nil {
+				return
+			}
+		}
+		r.serve()
+		r.leaveGeneration()
+	}
+}
+
+// between is the id from when another generation is met until that may be promised to. No generation has it.
+const between = 2
+
+// leaveGeneration returns once nothing rests on the last promise: the nodes hold the recorder to it no more, and have each run that had a row.
+func (r *Registrar) leaveGeneration() {
+	if r.link.Renounce(r.ctx) != nil {
+		return
+	}
+	anyRowIsNeeded := func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.pending > len(r.spent)
+	}
+	for anyRowIsNeeded() {
+		if wait.For(r.ctx, headStart) != nil {
 			return
 		}
 	}
-	id := protocol.RegistryID(r.id.Load())
+	r.id.Store(0)
+}
+
+// serve lasts as long as the generation.
+func (r *Registrar) serve() {
+	id := r.id.Load()
+	if id == between {
+		return
+	}
+	r.link.Promise(protocol.RegistryID(id))
+	ctx, stop := context.WithCancel(r.ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { r.link.OfferRegistry(r.ctx, id, r.read) })
-	for inherited := 0; r.ctx.Err() == nil; {
+	defer stop()
+	running.Go(func() { r.link.OfferRegistry(ctx, protocol.RegistryID(id), r.read) })
+	for inherited := 0; r.ctx.Err() == nil && r.id.Load() == id; {
 		if h := r.link.Heritage.Load(); h != nil && len(h.Sent) > inherited && r.removeRowsOf(h.Sent[inherited:]) == nil {
 			inherited = len(h.Sent)
 		}
@@ -87,17 +121,16 @@ func (r *Registrar) Run() {
 // anyRoom is listed to learn the generation.
 const anyRoom = "splitpoint"
 
-// meet makes the promise to the first generation, and fails for any other.
+// meet takes up a generation if there is none. It fails for any other, and ends the present one.
 func (r *Registrar) meet(generation string) error {
 	if generation == "" {
 		return errors.New("the registry has no generation")
 	}
 	id := uint64(IDOf(generation))
 	if r.id.CompareAndSwap(0, id); r.id.Load() == id {
-		r.link.Promise(protocol.RegistryID(id))
 		return nil
 	}
-	if r.warned.CompareAndSwap(false, true) {
+	if r.id.Swap(between) != between {
 		r.warn(ErrOtherGeneration)
 	}
 	return ErrOtherGeneration

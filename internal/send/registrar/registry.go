@@ -1,7 +1,8 @@
 // Package registrar keeps a recorder's promise to its registry: that each run for which the host holds a state has
 // a row there, or its opening on the nodes. It also reads the registry for the nodes, which have no way to.
 //
-// The promise is made to one generation of the registry, the first that the recorder meets. A row in any other doesn't count.
+// The promise is made to one generation of the registry, and a row in any other doesn't count. A recorder that
+// meets another begins a new session with no promise, and makes one anew when nothing rests on the last.
 package registrar
 
 import (
