@@ -16,7 +16,7 @@ It all happens behind `CallRoll` and `Muster` in the client. So no rule of a ver
 
 | Part | Why |
 | --- | --- |
-| A recorder uses only the first generation that it meets. | With two databases alive, it could otherwise write to one while readers read the other. |
+| A session uses only the first generation that it meets. | With two databases alive, it could otherwise write to one while readers read the other. |
 | A node has some recorder read the rows. | Nodes and debuggers need no credentials for the product's database. |
 | The promise waits until inherited spools are sent. | Their runs may have no rows. |
 | A run that is placed anew waits for a row before the old one is closed. | In between, nothing else tells of it. |
@@ -65,6 +65,8 @@ The test was corrected twice. It hid unlisted newcomers on silent servers with n
 - **Counting every unclosed run.** The first day of `bench fleet` refused 9 of 377 questions in rooms that no sick server held. Each had a run out of a killed server's spool, whose heir had since died. Such a run is whole.
 
 ## What it doesn't cover
+
+[A later design](a-registry-on-the-roll.md) has since made an unreadable registry refuse.
 
 - A database that loses a commit and keeps its generation, or nodes that lose both copies of an opening while its recorder is silent.
 - A host that loads a room after the error.

@@ -36,6 +36,6 @@ var (
 	ErrUnregistered = registrar.ErrUnregistered
 	// ErrRegistryFails is a warning, which a recorder gives each time that its reads of the registry begin to fail.
 	ErrRegistryFails = registrar.ErrRegistryFails
-	// ErrOtherGeneration is a warning, which a recorder gives once. From then on only the nodes can take its runs.
+	// ErrOtherGeneration is a warning, which a recorder gives at each change. Until it has told the nodes, only they can take its runs.
 	ErrOtherGeneration = registrar.ErrOtherGeneration
 )

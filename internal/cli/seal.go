@@ -34,6 +34,7 @@ A later record or vouch of the sealed recorder undoes the seal. A sealed log can
 
 A silent recorder may also hold a log that no node has heard of, so some answers about
 other rooms wait for it. Sealing one of its logs ends that, and so does --silent-for if it has none.
+That also gives up a registry that no server can read, and spares its servers until the next seal.
 Reports then list where such a log may be lost. "admin set --seal-after" has the nodes seal by themselves.`,
 		Example: `  splitpoint seal --silent-for 1h --dry-run --cluster operator.json
   splitpoint seal --silent-for 1h --cluster operator.json

@@ -1,17 +1,21 @@
 # `agree` over a cut-off move with no close
 
-**Status: a limit,** which the report's first lines state.
+**Found by** a model that [read the changed tests](../second-reading-of-the-last-checkers.md) (B23).
 
-**Found by** a model that [read the changed tests](../second-reading-of-the-last-checkers.md). Until then it was listed only as a limit.
+**How it showed.** A replica that lacked no event moved to a server that was cut off, and drifted there. Its old log stayed open on a recorder that vouched. `bisect` agreed, with a warning.
 
-**How it shows.** A replica that lacks no event moves to a server that is cut off, and drifts there. Its old log stays open on a recorder that vouches. `bisect` agrees during the cut, and names the drift after it.
+**Cause.** The nodes know the same as if the replica were idle, and the answer took it for that.
 
-**Cause.** The nodes know the same as if the replica were idle. The silent recorder is on the roll, so a refusal is possible. But `awaitOpenings` waits only for the recorders that answer, and lists a silence only for replicas that lack events.
+**Fix.** While a recorder is silent, `agree` needs a record from each running replica that was made after the question began, and arrived after that. A host that checks on demand gives one, and one that has dropped the replica doesn't. A range that ends before the silence needs none. An export goes by the moment at which it began. The rule is in `silence/running.go`.
 
-**Tried.** No fix was built after this reading. Any fix must also refuse the idle twin, and so every live room that agrees, for as long as any recorder is silent.
+**Cost.** Beside a silent recorder that no registry covers:
 
-**Why it has no fix.** Nothing that the silent recorder stores crosses the cut, so the nodes hold the same facts as when its server has no part in the room.
+| The room's hosts | Before | Now |
+| --- | --- | --- |
+| Check on demand | `agree` | `agree`. Within 5 s of the last question it waits for the next check, 6 s at most, and an export made then is refused. |
+| Don't, and wrote within 5 s | `agree` | It waits up to about 6 s for their next records. |
+| Don't, and are idle | `agree`, with a warning | Refused at once, with a range that answers |
 
-**What changed.** The report said nothing of the silence unless some replica lacked events. It now has `silence`, and its second line says that it covers only the runs that have reached the nodes.
+A host that goes on checking a state that it has left behind still passes for the replica. Both copies then run.
 
-**Test.** `TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica` demands those lines in both pasts, from the cluster and from an export. It replaces an expected failure that demanded a refusal in one of them.
+**Tests.** `TestAMoveWithNoCloseAndAnIdleReplicaGetNoAgreementBesideASilence` replaces the test that demanded the warning. `TestChecksOnDemandGetAnAgreementBesideASilence` and `TestARangeThatEndsBeforeASilenceNeedsNoChecks` show what still answers.

@@ -1,6 +1,6 @@
 # `bisect` agreed after a replica had moved to a server that was cut off
 
-Status: fixed; the residue is a limit
+Status: fixed; the residue is open (B24)
 
 **Found by** a model tester that checked clients' histories.
 
@@ -22,5 +22,15 @@ Two mistakes in who answers for whom were found on the way. A recorder that star
 **What failed on the way.** At first a log that an export had cut short passed for a running one, and the file refused where its source agreed. It now says which were running (`TestAnExportMissesAMemberJustIfItsSourceDoes`). Two ways to narrow the refusal after a kill were rejected on paper. A closed connection doesn't show a death, since a proxy that fails closes it too. And a log whose name is never used again, as in Yjs, is in doubt all the same: the next load may be on the silent server, and go on from it.
 
 **Residue.** A server that has never reached a node, where no running peer lists the replica. No fix is possible: `TestNoNodeCanTellAServerThatItNeverHeardFromNone` plays one past with that server and one without. The nodes have the same rolls, claims and records in both, and the right answers are `misapplied` and `agree`. To refuse both is to refuse for good every room that a replica has left. A recorder could wait for a node before it starts, but then a cut in capture would stop the product.
+
+**Recording more.** Three ways were built.
+
+| What is recorded | What it ends | Why that isn't all |
+| --- | --- | --- |
+| [The registry, on the roll](unread-registry-is-taken-for-empty.md) | Every such server with a registry | It takes a database. |
+| [A newcomer, on a second node](server-that-one-node-knows-is-passed-over.md) | One that has reached any node | This one has reached none. |
+| Each opening, on two nodes, before the load | All of it: `TestLoadsThatWaitForTheNodesLeaveNoUnheardRun`, with a registry that takes no row | Every load fails while the nodes are out of reach, so it isn't the default. |
+
+With no registry, nothing that such a server writes crosses the cut. `TestOpenBugAServerThatNoNodeHasHeardGetsNoAgreement` is expected to fail.
 
 **[Rule](../unheard-runs.md).** An answer covers the logs that it names, to the ends that it names. That is true of this `agree` in both pasts.

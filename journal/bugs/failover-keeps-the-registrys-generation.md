@@ -8,6 +8,6 @@
 
 The server's start time would also catch [files that are put back](registry-on-files-that-are-put-back-keeps-its-generation.md), but then every restart would cost the fleet its registry.
 
-**Cost.** A promoted server can't show that it was the synchronous standby. So now every failover leaves running recorders without the registry until they are restarted, since a promise holds for a session's life. Letting a recorder promise anew would end that.
+**Cost.** A promoted server can't show that it was the synchronous standby. So every failover begins a new generation. Running recorders [take that up by themselves](../a-registry-on-the-roll.md#a-new-generation), and the old one needs a seal.
 
 **Tests.** `TestAPromotionBeginsANewGeneration` and `TestTheGenerationChangesWheneverRowsMayBeLost` in `registry/postgres`.

@@ -1,11 +1,13 @@
-# A killed `record` costs its rooms the registry (open)
+# A killed `record` cost its rooms the registry
 
-**Found by** the independent check's schedule `registry`.
+**Found by** the independent check's schedule `registry` (B37).
 
-**How it shows.** A registered `record` that gives its own positions is killed. The next one on its spool gives all the lines again, goes further and closes the logs. The room agrees while all recorders are heard. While any other is silent, it is refused as `unflushed`, and a skip near its end isn't named, though that recorder never had the room.
+**How it showed.** A registered `record` that gave its own positions was killed. The next one on its spool gave all the lines again, went further and closed the logs. While any other recorder was silent, the room was refused as `unflushed`.
 
-**Cause.** The first run never closes. It isn't `Drained` either, since `record` may have held lines that never reached its spool. So `view.holdersAmong` takes it for an open run that nobody vouches for, which a silent recorder may have out of a spool. No claim says that this spool has been sent.
+**Cause.** The first run never closes. `view.holdersAmong` took it for one that a silent recorder may hold, from an earlier session or out of a spool.
 
-With automatic positions such a room has a gap, and is refused anyway.
+**Fix.** A dead recorder stays on the roll until its spool is sent, so the roll rules out the second. For the first, from level 4 the roll says whether a recorder is in its first session. If all the silent ones are, a run of another session is none of theirs.
 
-**Test.** `TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer`, expected to fail.
+**What remains.** The room is still refused if the run's opening came out of the spool, and so names no session, or if a silent recorder has changed sessions.
+
+**Test.** `TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer`.
