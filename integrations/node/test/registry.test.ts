@@ -64,8 +64,10 @@ test("a load waits for the registry or the nodes, and a silent server bears only
   } finally {
     process.kill(pidOfRecord(), "SIGCONT");
   }
-  await Promise.all([home.close(), away.close()]);
-  assert.deepEqual([await verdict("held"), errors], ["agree", []]);
+  await away.close();
+  assert.equal(await verdict("held"), "agree");
+  await home.close(); // and nobody is left to read the registry
+  assert.deepEqual([await verdict("held"), errors], ["refused", []]);
 
   const careless = start("careless", "25s");
   play(careless, "unopened", "a");
