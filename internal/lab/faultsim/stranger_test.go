@@ -4,6 +4,8 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -26,8 +28,9 @@ func (p *process) isAwaited(asked time.Time) bool {
 	return p != nil && before(p.firstSaved, asked) && !p.dead.Load()
 }
 
-// checkBesideASilentStranger freezes a recorder that never held any of the rooms. It may change no answer
-// about a room whose logs are all in their first run and live. It must refuse any agreement past a close, at once.
+// checkBesideASilentStranger freezes a recorder that never held any of the rooms. It may change no split in a room whose
+// logs are all in their first run and live. It must refuse, at once, any agreement past a close or over idle replicas, whose
+// hosts make no checks here. Those still get their answer for the range that the refusal offers.
 func (w *world) checkBesideASilentStranger() {
 	if w.expiring() || len(w.members()) < 3 { // the rooms would expire meanwhile, or the stranger couldn't save
 		return
@@ -50,6 +53,13 @@ func (w *world) checkBesideASilentStranger() {
 		switch unbroken, closed := w.countLogs(r); {
 		case earlier[r] == nil || earlier[r].Outcome == report.Refused:
 		case unbroken == len(r.logs):
+			if earlier[r].Outcome == report.Agree {
+				w.demandPromptRefusal(r, answer, asked)
+				if asked = time.Now(); answer != nil && answer.Whole != nil {
+					replica, pos, _ := strings.Cut(answer.Whole.Until, ":")
+					answer = w.ask(ctx, src, r, verdict.Query{Until: source.Bound{Replica: replica, Pos: history.Pos(Must(strconv.Atoi(pos)))}})
+				}
+			}
 			w.demandVerdict(r.name, r.began(), answer, asked, "beside a silent stranger")
 			w.countAnswer("given beside a stranger")
 		case closed > 0 && earlier[r].Outcome == report.Agree:
@@ -102,7 +112,7 @@ func (w *world) demandPromptRefusal(r *room, report *report.Report, asked time.T
 	case report == nil:
 		w.violate(liveness, "beside a silent stranger, %s gets an error", r.name)
 	case report.Reason != source.Unflushed:
-		w.violate(promise5, "a silent stranger may have gone on from a close in %s, but: %s", r.name, describe(report))
+		w.violate(promise5, "a silent stranger may have gone on from the end of a log in %s, but: %s", r.name, describe(report))
 	case took > atOnce:
 		w.violate(liveness, "beside a silent stranger, the refusal of %s takes %v", r.name, took)
 	}
