@@ -152,11 +152,11 @@ func (s *soak) waiting() (records int) {
 }
 
 // size is what must not grow once the retention is full.
-type size struct{ blockBytes, files, goroutines int }
+type size struct{ blockBytes, files, goroutines, roomsInUse int }
 
 func (s *soak) size() size {
 	h := s.hosts["n0"]
-	return size{int(h.node.Store().Stats().BlockBytes), len(Must(h.fs.List("data/blocks"))), runtime.NumGoroutine()}
+	return size{int(h.node.Store().Stats().BlockBytes), len(Must(h.fs.List("data/blocks"))), runtime.NumGoroutine(), countRooms(h.node.Store().RoomsInUse(""))}
 }
 
 func TestAClusterStaysOneSizeAndGetsOverFullDisks(t *testing.T) {
@@ -166,7 +166,8 @@ func TestAClusterStaysOneSizeAndGetsOverFullDisks(t *testing.T) {
 		young := s.size()
 		wantSteady := func(when string) {
 			now := s.size()
-			if now.blockBytes > young.blockBytes*5/4 || now.files > young.files*3/2 || now.goroutines > young.goroutines*5/4 || s.waiting() > current {
+			if now.blockBytes > young.blockBytes*5/4 || now.files > young.files*3/2 || now.goroutines > young.goroutines*5/4 ||
+				now.roomsInUse > young.roomsInUse*5/4 || s.waiting() > current {
 				t.Errorf("%s a node has %+v, which was %+v, and %d records wait", when, now, young, s.waiting())
 			}
 		}

@@ -19,7 +19,9 @@ func TestLaterClaimsWaitForATrimAndSurviveACrashAtAnyTime(t *testing.T) {
 		for epoch := range uint64(3) {
 			Check(s.Claim([]Claim{{RunID{"r", "a", 1 + epoch}, []byte("claim")}}))
 		}
-		Equal(t, "the runs in the index", len(Must(loadRuns(s.index, "r"))), 1)
+		runs, _, err := loadRuns(s.index, "r")
+		Check(err)
+		Equal(t, "the runs in the index", len(runs), 1)
 		meanwhile(s)
 		Equal(t, "the runs after "+name+" and a crash", len(Must(openOn(t, fs.CrashClone(vfs.CrashCloneCfg{})).Log("r", "a")).Logs[0].Runs), 3)
 	}

@@ -25,7 +25,7 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 	if !still(new(RoomMemory).summarize(r.runs)) {
 		return false, nil
 	}
-	keys, waste := [][]byte{namedKey(index.PastKeys, name)}, map[location]bool{}
+	keys, waste := [][]byte{namedKey(index.PastKeys, name), namedKey(index.StubKeys, name)}, map[location]bool{}
 	for _, kind := range []byte{index.ClaimKeys, index.LostKeys, index.EntryKeys, index.ValueKeys, index.FloorKeys, index.MarkKeys} {
 		prefix := roomPrefix(kind, name)
 		err := s.index.Walk(index.Range{Prefix: prefix}, func(key, value []byte) bool {

@@ -137,7 +137,7 @@ func (s *Store) finishFiles(ctx context.Context) ([]blockFile, error) {
 // dropErased reports whether the index had any.
 func (s *Store) dropErased() (bool, error) {
 	erased := map[string]bool{}
-	for _, kind := range []byte{index.RoomKeys, index.MarkKeys} { // marks may come before any record
+	for _, kind := range []byte{index.RoomKeys, index.StubKeys, index.MarkKeys} { // marks may come before any record
 		err := s.list(index.Range{Prefix: []byte{kind}}, func(key, _ []byte) bool {
 			if in := field.NewReader(key); kind == index.MarkKeys {
 				key = in.Bytes()
@@ -221,7 +221,7 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 	s.damage.awaitedRepair.CompareAndSwap(0, int64(s.clock.uptime())+1)
 	patient, waits := s.clock.uptime()-time.Duration(s.damage.awaitedRepair.Load()) < repairPatience, false
 	err := s.list(index.Range{Prefix: []byte{index.RoomKeys}}, func(name, _ []byte) bool {
-		runs, err := loadRuns(s.index, string(name))
+		runs, _, err := loadRuns(s.index, string(name))
 		waits = err != nil || slices.ContainsFunc(runs, func(r run) bool {
 			if len(r.held.Damaged) == 0 {
 				return false

@@ -79,12 +79,17 @@ func (t *roomTable) resident(name string, create bool) *room {
 
 // lock returns a room for writing. The caller unlocks it.
 func (t *roomTable) lock(name string) (*room, error) {
-	r := t.resident(name, true)
-	if r.used, r.disturbed = true, true; !r.loaded {
-		var err error
-		if r.runs, err = loadRuns(t.index, name); err != nil {
+	r, _, err := t.load(name)
+	return r, err
+}
+
+// load is lock, and also reports whether the room was in memory.
+func (t *roomTable) load(name string) (r *room, wasLoaded bool, err error) {
+	r = t.resident(name, true)
+	if r.used, r.disturbed, wasLoaded = true, true, r.loaded; !wasLoaded {
+		if r.runs, r.isStub, err = loadRuns(t.index, name); err != nil {
 			r.mu.Unlock()
-			return nil, err
+			return nil, false, err
 		}
 		r.runs = slices.Clone(r.runs) // with none of the room that appending has left
 		for i := range r.runs {       // a room is evicted only once it has been idle
@@ -92,7 +97,7 @@ func (t *roomTable) lock(name string) (*room, error) {
 		}
 		r.loaded = true
 	}
-	return r, nil
+	return r, wasLoaded, nil
 }
 
 // forget takes a locked room out of memory.

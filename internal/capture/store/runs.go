@@ -18,6 +18,11 @@ const longClaim = 1 << 10
 // putRuns writes a locked room's runs. Each restart of a recorder adds one. So
 // those that have been succeeded lie apart, and are written only when they change.
 func (r *room) putRuns(batch index.Batch) {
+	batch.Set(namedKey(index.RoomKeys, r.name), r.putOtherRuns(batch))
+}
+
+// putOtherRuns writes all but each log's newest run, and returns those.
+func (r *room) putOtherRuns(batch index.Batch) []byte {
 	newest, past := make([]byte, 0, 640), []byte(nil)
 	for i := range r.runs {
 		if run := &r.runs[i]; (len(run.claim) > longClaim || run.apart != nil) && !bytes.Equal(run.claim, run.apart) {
@@ -30,11 +35,11 @@ func (r *room) putRuns(batch index.Batch) {
 			past = appendRuns(past, r.runs[i:i+1])
 		}
 	}
-	batch.Set(namedKey(index.RoomKeys, r.name), newest)
 	if hash := xxh3.Hash(past); past != nil && hash != r.past {
 		r.past = hash
 		batch.Set(namedKey(index.PastKeys, r.name), past)
 	}
+	return newest
 }
 
 // isNewest reports whether a run is the last of its log.
@@ -44,19 +49,18 @@ func (r *room) isNewest(i int) bool {
 
 // loadRuns reads a room, with or without its lock. A run only ever moves from the
 // first key to the second, so a save in between can repeat one but not hide it.
-func loadRuns(x *index.Index, room string) (runs []run, err error) {
-	for _, kind := range []byte{index.RoomKeys, index.PastKeys} {
-		encoded, err := x.Get(namedKey(kind, room))
-		if err != nil {
-			return nil, err
-		} else if encoded == nil {
-			break
-		}
-		more, err := readRuns(encoded)
-		if err != nil {
-			return nil, err
-		}
-		runs = append(more, runs...)
+func loadRuns(x *index.Index, room string) (runs []run, isStub bool, err error) {
+	newest, err := x.Get(namedKey(index.RoomKeys, room))
+	if err == nil && newest == nil {
+		newest, _, err = loadStub(x, room)
+		isStub = newest != nil
+	}
+	if err != nil || newest == nil {
+		return nil, false, err
+	}
+	past, err := x.Get(namedKey(index.PastKeys, room))
+	if err == nil {
+		runs, err = readRuns(slices.Concat(past, newest))
 	}
 	slices.SortStableFunc(runs, func(a, b run) int { return a.compare(b.replica, b.epoch) })
 	runs = slices.CompactFunc(runs, func(a, b run) bool { return a.compare(b.replica, b.epoch) == 0 })
@@ -66,7 +70,7 @@ func loadRuns(x *index.Index, room string) (runs []run, err error) {
 			r.apart = r.claim
 		}
 	}
-	return runs, err
+	return runs, isStub, err
 }
 
 // appendRuns writes, for each run, its replica, epoch, last checkpoint, claim and holding.

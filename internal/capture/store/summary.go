@@ -1,13 +1,11 @@
 package store
 
 import (
-	"iter"
 	"slices"
 	"sort"
 	"strings"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/capture/store/index"
 )
 
 // Room is what a node durably holds of a room.
@@ -78,7 +76,7 @@ func (s *Store) readPart(name string, part func(*room) Room) (_ Room, err error)
 	r := s.rooms.resident(name, false)
 	if r == nil {
 		r = new(room)
-		if r.runs, err = loadRuns(s.index, name); err != nil || len(r.runs) < crowd {
+		if r.runs, _, err = loadRuns(s.index, name); err != nil || len(r.runs) < crowd {
 			return part(r), err
 		}
 		if r, err = s.rooms.lock(name); err != nil { // its other logs are likely to be asked for too
@@ -106,7 +104,7 @@ func (s *Store) summaryIn(m *RoomMemory, name string) (Room, error) {
 		defer r.mu.Unlock()
 		return m.summarize(r.runs), nil
 	}
-	runs, err := loadRuns(s.index, name)
+	runs, _, err := loadRuns(s.index, name)
 	return m.summarize(runs), err
 }
 
@@ -153,14 +151,4 @@ func (r Room) run(id RunID) Run {
 // Run returns one run, or the zero Run.
 func (r Room) Run(replica string, epoch uint64) Run {
 	return r.run(RunID{Replica: replica, Epoch: epoch})
-}
-
-// Rooms lists the rooms from the given name on, in order.
-func (s *Store) Rooms(from string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		err := s.list(index.Range{Prefix: []byte{index.RoomKeys}, Start: []byte(from)}, func(name, _ []byte) bool { return yield(string(name), nil) })
-		if err != nil {
-			yield("", err)
-		}
-	}
 }

@@ -101,7 +101,7 @@ func (d *damage) verify(ctx context.Context, _ *wire.Session, _ protocol.None) (
 		return verified, err
 	}
 	verified.Bytes = scrubbed.Bytes
-	for name, err := range s.Rooms("") {
+	for name, err := range s.RoomsInUse("") {
 		var room store.Room
 		if err == nil {
 			room, err = s.Room(name)

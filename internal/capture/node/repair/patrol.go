@@ -15,6 +15,7 @@ import (
 
 // The patrol finds the differences that no feed names, such as marks and floors. It compares a peer's
 // rooms a page at a time, so more rooms make a lap longer and no dearer: six million take a day.
+// It passes over stubs, which all their nodes have compared.
 const (
 	restAfterPage = 2 * time.Minute
 	restAfterLap  = 10 * time.Minute
@@ -41,7 +42,7 @@ func (f *follower) patrolIfDue(ctx context.Context, m *cluster.Map) error {
 		return nil
 	}
 	r := f.newRound(m, protocol.Cursor{From: f.patrol.from})
-	r.allMarks = !f.patrol.hasMarks
+	r.allMarks, r.skipsStubs = !f.patrol.hasMarks, true
 	if err := r.compareNext(ctx); err != nil {
 		return err
 	}

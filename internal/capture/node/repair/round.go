@@ -77,6 +77,8 @@ type round struct {
 	began         time.Time
 	// allMarks says that it takes the marks of all the rooms that it lists.
 	allMarks bool
+	// skipsStubs says that it lists only the rooms in use.
+	skipsStubs bool
 
 	peerUnready bool
 	named       []string // changed rooms whose summaries it has yet to ask for

@@ -46,10 +46,10 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 	m := s.view.Map()
 	reply.Map = m.Version
 	reply.Ready, _ = s.standing.Overall()
-	rooms := request.Named
+	rooms, isAll := request.Named, false
 	if len(rooms) > 0 {
 		reply.Next = protocol.Cursor{Life: request.Life, Serial: request.Serial}
-	} else if rooms, reply.Next, err = s.rooms.Changed(request.Cursor); err != nil {
+	} else if rooms, reply.Next, isAll, err = s.rooms.List(request.Cursor, request.Stubs != protocol.SkipStubs); err != nil {
 		return reply, err
 	}
 	// A spare keeps only claims, and would read each busy room from its index to find them unchanged.
@@ -59,7 +59,8 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 	})
 	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
 	rooms = slices.Compact(rooms)
-	namesRest := request.TakesRest && len(request.Named) == 0 && reply.Next.From == "" && len(rooms) <= mostNamed
+	sendsStubs := isAll && request.Stubs == protocol.SendStubs // which a page that goes by names wouldn't know
+	namesRest := !sendsStubs && request.TakesRest && len(request.Named) == 0 && reply.Next.From == "" && len(rooms) <= mostNamed
 	page := rooms
 	if namesRest && len(rooms) > roomsPerPage {
 		page, reply.Next.From = rooms[:roomsPerPage], rooms[roomsPerPage]
@@ -72,6 +73,12 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 		} else if cut = budget < 0; cut {
 			reply.Next.From = name
 			return nil
+		}
+		if sendsStubs {
+			if size, isStub, err := s.addStub(&reply, name); isStub || err != nil {
+				budget -= size
+				return err
+			}
 		}
 		room, err := s.store.RoomIn(&memory, name)
 		if m.IsHome(cluster.PartitionOf(name), from.Name) {

@@ -72,9 +72,9 @@ func lackedOf(run *store.Run, from, to history.Pos) succession.Set {
 	return succession.SetOf(holes)
 }
 
-// isOldest reports whether a later one of some runs has the log begin at the first.
+// isOldest reports whether one of some runs has the log begin at the first.
 func isOldest(runs []store.Run) bool {
-	return slices.ContainsFunc(runs[1:], func(later store.Run) bool {
+	return slices.ContainsFunc(runs, func(later store.Run) bool {
 		claim, err := protocol.DecodeClaim(later.Claim)
 		return err == nil && claim.Spent.Oldest == runs[0].Epoch
 	})

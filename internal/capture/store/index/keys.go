@@ -21,6 +21,7 @@ const (
 
 	PastKeys   = 'p' // room: the runs that others have succeeded
 	RoomKeys   = 'r' // room: each log's newest run (runs.go)
+	StubKeys   = 's' // room: the same, with its floors, if it has no records (stubs.go). It takes level 4.
 	probeKey   = "u" // only ever deleted: see checkNumbering
 	VersionKey = "v" // of the whole folder (level.go)
 	ValueKeys  = 'w' // room, replica, epoch: the values that a floor keeps for short records (spell_floors.go). It takes level 3.
@@ -34,7 +35,7 @@ const (
 // splitTables ends a table where the kind of key changes. Saving a few rooms would
 // otherwise give one that spans the index, and compacting that rewrites all between.
 func splitTables(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	for _, border := range []byte{EntryKeys, JournalKeys, FileKeys, PastKeys, FloorKeys, KeepsakeKeys} {
+	for _, border := range []byte{EntryKeys, JournalKeys, FileKeys, PastKeys, StubKeys, StubKeys + 1, FloorKeys, KeepsakeKeys} {
 		if len(start) == 0 || start[0] < border {
 			return pebble.SpanPolicy{}, []byte{border}, nil
 		}

@@ -1,6 +1,8 @@
 package holdings
 
 import (
+	"iter"
+
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
@@ -9,7 +11,16 @@ const roomsPerPage = 8192
 
 // Names returns a page of the rooms' names, in order, from one on.
 func Names(s *store.Store, from string) (page []string, more bool, err error) {
-	for room, err := range s.Rooms(from) {
+	return firstPage(s.Rooms(from))
+}
+
+// NamesInUse is Names without the stubs.
+func NamesInUse(s *store.Store, from string) (page []string, more bool, err error) {
+	return firstPage(s.RoomsInUse(from))
+}
+
+func firstPage(rooms iter.Seq2[string, error]) (page []string, more bool, err error) {
+	for room, err := range rooms {
 		if err != nil || len(page) == roomsPerPage {
 			return page, true, err
 		}
@@ -20,18 +31,28 @@ func Names(s *store.Store, from string) (page []string, more bool, err error) {
 
 // Changed returns a page of the rooms that have changed since a cursor.
 func (r *Rooms) Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error) {
+	rooms, next, _, err = r.List(since, true)
+	return rooms, next, err
+}
+
+// List is Changed. It also reports whether the page is one of all rooms, since the feed doesn't reach the cursor. That may leave out the stubs.
+func (r *Rooms) List(since protocol.Cursor, withStubs bool) (rooms []string, next protocol.Cursor, isAll bool, err error) {
 	next = since
 	if since.From == "" {
 		rooms, now, complete := r.store.Changed(store.Cursor{Life: since.Life, Serial: since.Serial})
 		if next = (protocol.Cursor{Life: now.Life, Serial: now.Serial}); complete && since != (protocol.Cursor{}) {
-			return rooms, next, nil
+			return rooms, next, false, nil
 		}
 	}
-	rooms, more, err := Names(r.store, since.From)
+	names := NamesInUse
+	if withStubs {
+		names = Names
+	}
+	rooms, more, err := names(r.store, since.From)
 	if next.From = ""; more && err == nil {
 		next.From = rooms[len(rooms)-1] + "\x00"
 	}
-	return rooms, next, err
+	return rooms, next, true, err
 }
 
 // EachChanged gives visit each page of the rooms that have changed since a cursor, and returns where that leaves off.
