@@ -54,6 +54,8 @@
 //     miss single packs, or get them spoilt. Most have few checkpoints, and in a third one recorder sends only whole records.
 //   - From 7,000,000,001, for `TestCrowdedSchedules`: an expiring schedule of another family, a third of them with late tails or
 //     repeats. Disks are so crowded that nodes gather blocks, and for a time all are full, or all but one.
+//   - From 7,500,000,001, for `TestStubSchedules`: rooms of several runs expire whole, and load again as they become stubs or
+//     soon after. Before that one node may get an empty disk, or an old one.
 //
 // With `-only-again` a schedule has no faults of
 // its own, and only asks again after a cut.
