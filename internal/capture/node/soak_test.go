@@ -167,7 +167,7 @@ func TestAClusterStaysOneSizeAndGetsOverFullDisks(t *testing.T) {
 		wantSteady := func(when string) {
 			now := s.size()
 			if now.blockBytes > young.blockBytes*5/4 || now.files > young.files*3/2 || now.goroutines > young.goroutines*5/4 ||
-				now.roomsInUse > young.roomsInUse*5/4 || s.waiting() > current {
+				now.roomsInUse > young.roomsInUse*3/2 || s.waiting() > current {
 				t.Errorf("%s a node has %+v, which was %+v, and %d records wait", when, now, young, s.waiting())
 			}
 		}

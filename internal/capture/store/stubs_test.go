@@ -40,7 +40,7 @@ func TestAStubReadsAsItsRoomDidAndGoesOn(t *testing.T) {
 		s, l := expiredRoom(t, fs)
 		shown := func(s *Store) string {
 			room := Must(s.Room("r"))
-			return fmt.Sprint(room.Run("a", 1).Holding, room.Run("a", 2).Holding, room.Run("a", 2).Claim,
+			return fmt.Sprint(room.Run("a", 1).Holding, room.Run("a", 2).Holding, string(room.Run("a", 2).Claim),
 				Must(s.Floors("r")), Must(s.Checkpoint(idOf(l, 2), 200)), listed(s.Rooms("")))
 		}
 		want := shown(s)

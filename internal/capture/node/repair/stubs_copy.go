@@ -35,7 +35,7 @@ func (s *server) addStub(reply *protocol.InventoryReply, room string) (size int6
 	} else if len(stub.Floors) == 0 { // it is a spare's, unless the room has never had a record
 		return 0, !s.view.Map().IsHome(cluster.PartitionOf(room), s.view.Config().Name), nil
 	}
-	for _, err := range s.store.Marks(room) {
+	if isMarked, err := hasMarks(s.store, room); isMarked {
 		return 0, false, err
 	}
 	sent := protocol.Stub{Room: room}
