@@ -49,6 +49,8 @@ func TestLiveNamesTheEarliestSplitBehindAnyTwoRunningStates(t *testing.T) {
 			[]string{"replica b misapplied event x:1", "No two running replicas are known to have diverged"}},
 		"a healthy room beside a silent replica": {"a: x1-4 live \n b: x1-4 live \n c: x1 silent", nil, false,
 			[]string{"refused", "this is the room's own verdict"}},
+		"one lacks an event": {"a: x1-4 live \n b: x1-3 live", nil, false,
+			[]string{"room r: agree: replica b lacks event x:4"}},
 		"a closed room": {"a: x1-4 \n b: x1-2 x3! x4", nil, false,
 			[]string{"replica b misapplied event x:3", "Fewer than two replicas are running"}},
 	} {

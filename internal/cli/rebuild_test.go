@@ -70,6 +70,7 @@ func TestRebuild(t *testing.T) {
 		"a drift after a hash":            {"b: y1_ x1-4_ hash x5 drift=y x6-9 check", "", `3 don't add up to the hash`},
 		"none after one":                  {"b: y1_ x1-4_ hash x5! x6-9 check", "", `0 "state":{"x":{"count":9},"y":{"count":1}}`},
 		"a drift that only a hash shows":  {"b: x1-9 drift hash", "", `0 left out, the first to the state by position 10`},
+		"a mend beside a crashed peer":    {"a: x1-2 sealed \n c: x1-6 \n b: x1-4 x5! x6 load=c:6! x7-9", "", nine},
 		"a silent end":                    {"b: x1-9 silent", "", `3 from 10 on \(unflushed\)`},
 		"a sealed one":                    {"b: x1-9 sealed", "", `3 sealed after position 9`},
 		"a peer's":                        {"a: x1-4 silent \n b: x1-9", "", nine},

@@ -198,3 +198,16 @@ func (s soleMember) Head(ctx context.Context, room string) (source.Head, error) 
 	head.Logs[0].Running, head.Logs[0].Members = true, []string{head.Logs[0].Replica}
 	return head, err
 }
+
+func TestAHashThatIsNotWhereItWasSaidToBeIsFoundElsewhere(t *testing.T) {
+	src := &memory.Source{}
+	Check(src.Append("room", "a", owned(1, 1, "a1"), owned(2, 2, "a2")))
+	Check(src.Append("room", "b", owned(1, 1, "b1")))
+	for hash, want := range map[string]string{
+		"a:1=a2": `the hash "a2" is not at position 1 of replica "a", but at position 2 of replica "a"`,
+		"b=a2":   `the hash "a2" is not on replica "b", but at position 2 of replica "a"`,
+	} {
+		_, err := find(t, src, hash, "b1")
+		Equal(t, hash, fmt.Sprint(err), want)
+	}
+}

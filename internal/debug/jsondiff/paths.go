@@ -30,7 +30,9 @@ var (
 )
 
 // Changes lists where two values of a key differ.
-func Changes(key string, x, y []byte) []Change {
+func Changes(key string, x, y []byte) []Change { return new(walk).changesOf(key, x, y) }
+
+func (w *walk) changesOf(key string, x, y []byte) []Change {
 	root := Change{key, key}
 	if !plainWord.MatchString(key) {
 		root.Shape = keyFamily.FindString(key) + "*"
@@ -40,14 +42,20 @@ func Changes(key string, x, y []byte) []Change {
 	if firstErr != nil || secondErr != nil {
 		return []Change{root}
 	}
-	var w walk
 	w.compare(root, partOf(first), partOf(second))
 	return w.changes
 }
 
 // ChangedPaths lists the paths of Changes.
-func ChangedPaths(key string, x, y []byte) (paths []string) {
-	for _, change := range Changes(key, x, y) {
+func ChangedPaths(key string, x, y []byte) []string { return pathsOf(Changes(key, x, y)) }
+
+// AlignedPaths is ChangedPaths for people. As in Differences, a list's items are lined up first.
+func AlignedPaths(key string, x, y []byte) []string {
+	return pathsOf((&walk{aligns: true}).changesOf(key, x, y))
+}
+
+func pathsOf(changes []Change) (paths []string) {
+	for _, change := range changes {
 		paths = append(paths, change.Path)
 	}
 	return paths
@@ -94,6 +102,7 @@ func (p part) item(i int) part {
 type walk struct {
 	way     []Change // a step for each level
 	changes []Change
+	aligns  bool
 }
 
 func (w *walk) compare(step Change, x, y part) {
@@ -108,12 +117,35 @@ func (w *walk) compare(step Change, x, y part) {
 		w.note("")
 	case haveSameItems(x.items, y.items):
 		w.note(reordered)
+	case w.aligns:
+		w.compareAligned(x.items, y.items)
 	default:
 		for i := range max(len(x.items), len(y.items)) {
 			w.compare(Change{fmt.Sprintf("[%d]", i), "[]"}, x.item(i), y.item(i))
 		}
 	}
 	w.way = w.way[:len(w.way)-1]
+}
+
+func (w *walk) compareAligned(x, y []part) {
+	digests := func(items []part) (all [][]byte) {
+		for i := range items {
+			all = append(all, items[i].digest[:])
+		}
+		return all
+	}
+	for _, e := range editsOf(digests(x), digests(y)) {
+		switch {
+		case len(w.changes) >= MostChanges:
+			return
+		case e.from == nowhere || e.to == nowhere:
+			w.note(fmt.Sprintf("[%d] (only in one)", max(e.from, e.to)))
+		case x[e.from].digest == y[e.to].digest:
+			w.note(fmt.Sprintf("[%d] (moved from %d)", e.to, e.from))
+		default:
+			w.compare(Change{fmt.Sprintf("[%d]", e.to), "[]"}, x[e.from], y[e.to])
+		}
+	}
 }
 
 func (w *walk) compareFields(x, y map[string]part) {

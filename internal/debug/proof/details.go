@@ -112,15 +112,15 @@ func (k *Checker) wholeState(hash []byte, mayReplay bool) []byte {
 		}
 	}
 	records := slices.Concat(k.at[:], k.with[:])
-	if k.Kind == Drift { // only what was left before it is a replay's
-		records = nil
+	if k.Kind == Drift { // only what was left before it is a replay's, and a check's or a restore's state may be its lineage's
+		records = slices.DeleteFunc(records, func(e *timeline.Entry) bool { return e == nil || e.Kind == history.Event })
 		for _, at := range k.Left {
 			e, _ := ReadIfKept(k.room, at)
 			records = append(records, e)
 		}
 	}
 	for _, e := range records {
-		if !mayReplay || e == nil || e.Kind != history.Event || !e.Whole() {
+		if !mayReplay || e == nil || e.Kind != history.Event && k.Kind != Drift || !e.Whole() || len(e.Changes) == 0 {
 			continue
 		}
 		if left, err := k.stateLeftBy(e); err == nil && bytes.Equal(left.Seen, hash) {

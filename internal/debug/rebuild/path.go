@@ -19,7 +19,8 @@ type path struct {
 	forest     *lineage.Forest
 	rootOf     map[*lineage.Life]*lineage.Life
 	root       *lineage.Life
-	legs       []leg // from the root on
+	legs       []leg           // from the root on
+	unsourced  []*lineage.Life // of roots
 	start, end history.Place
 	// isVouched says that the caller has given its word for the state at the start. Otherwise that is the root's.
 	isVouched bool
@@ -144,9 +145,12 @@ func (p *path) chooseStart(bounds *scope.Range) error {
 }
 
 // requireWhole fails if the lineage may have gone through records that are missing, unless they precede the range.
-func (p *path) requireWhole(bounds *scope.Range) error {
+func (p *path) requireWhole(bounds *scope.Range) (err error) {
 	var missing []source.Missing
-	for _, root := range p.roots() {
+	if p.unsourced, err = p.roots(); err != nil {
+		return err
+	}
+	for _, root := range p.unsourced {
 		before, err := inspect.MissingBefore(p.forest, root)
 		if err != nil {
 			return err
@@ -170,14 +174,23 @@ func (p *path) requireWhole(bounds *scope.Range) error {
 	return inspect.Lacking(scope.Sort(missing))
 }
 
-// roots lists the lives with no source whose beginnings lie on the path.
-func (p *path) roots() (roots []*lineage.Life) {
+// roots lists the lives with no source whose beginnings lie on the path. It leaves out one that names none and has
+// a stand-in, as the load of a mended state does: no record points to a missing maker, and none is needed.
+func (p *path) roots() (roots []*lineage.Life, _ error) {
 	for i, l := range p.legs {
-		if sourceOf(l.Life) == nil && (i > 0 || p.start.Pos == l.Base) {
-			roots = append(roots, l.Life)
+		if sourceOf(l.Life) != nil || i == 0 && p.start.Pos != l.Base {
+			continue
+		} else if i > 0 {
+			restore, err := l.Log.At(l.Base)
+			if err != nil {
+				return nil, err
+			} else if restore.Extra.From.Pos == 0 && restore.Extra.Taken.Run == 0 {
+				continue
+			}
 		}
+		roots = append(roots, l.Life)
 	}
-	return roots
+	return roots, nil
 }
 
 // excuses reports whether the caller has chosen to begin after some records that led to a root. With no bound, that is after those that have expired.

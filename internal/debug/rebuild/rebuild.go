@@ -98,7 +98,7 @@ func Replica(ctx context.Context, src source.Source, q Query) (rebuilt *Result, 
 
 // requireSoundStart fails if the path begins with a state that nobody vouches for, and that may not be what the events made.
 func (r *rebuilder) requireSoundStart(covered *verdict.Coverage) error {
-	for _, root := range r.roots() {
+	for _, root := range r.unsourced {
 		if root.Start == timeline.Restored && (root != r.root || !r.isVouched) {
 			if err := covered.RequireLoad(root.Begins); err != nil {
 				return err

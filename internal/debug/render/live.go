@@ -1,6 +1,11 @@
 package render
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/internal/debug/report"
+)
 
 // tellLive says which replicas were found running, and whether the verdict is on those.
 func (v *Verdict) tellLive(s *story) {
@@ -10,6 +15,13 @@ func (v *Verdict) tellLive(s *story) {
 		s.Lead = append(s.Lead, "Fewer than two replicas are running, so this is the room's own verdict.")
 	default:
 		s.Lead = append(s.Lead, "No two running replicas are known to have diverged, so this is the room's own verdict.")
+	}
+	isRunning := func(b report.Behind) bool {
+		return slices.ContainsFunc(v.Live.States, func(state report.RunningState) bool { return state.Replica == b.Replica })
+	}
+	if i := slices.IndexFunc(v.Behind, isRunning); i >= 0 && v.Outcome == report.Agree {
+		s.Headline = lacksEvents(v.Behind[i])
+		s.Lead = slices.Insert(s.Lead, 0, "The records read hold no split. The event may only be late, but a lost message looks just the same.")
 	}
 	var states []string
 	for _, state := range v.Live.States {

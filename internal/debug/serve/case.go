@@ -67,8 +67,10 @@ func (s *Server) caseFile(r *http.Request) (answer, error) {
 		err = errCaseNotKept
 	case err == nil && v.Reason == source.Erased:
 		err = source.ErrErased
-	case err == nil && v.Outcome == report.Refused && content == nil && !of.IsZero():
-		err = &failure{http.StatusConflict, "No case now", "the question is now refused: " + v.Detail, "Ask it again to see what is missing."}
+	case err == nil && v.Reason == source.Unavailable && content == nil:
+		err = source.ErrUnavailable
+	case err == nil && v.Outcome == report.Refused && content == nil:
+		err = &failure{http.StatusConflict, "No case now", "the question is refused: " + v.Detail, "Ask it again to see what is missing."}
 	case err == nil && hasMovedOn(v):
 		err = errCaseMovedOn
 	case err == nil && content == nil:

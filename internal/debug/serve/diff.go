@@ -73,7 +73,7 @@ func (s *Server) diff(r *http.Request) (answer, error) {
 	}
 	for _, key := range keys {
 		values := map[string]json.RawMessage{cut.Replicas[0]: key.Values[0], cut.Replicas[1]: key.Values[1]}
-		found.Keys = append(found.Keys, difference{key.Key, values, jsondiff.ChangedPaths(key.Key, key.Contents[0], key.Contents[1])})
+		found.Keys = append(found.Keys, difference{key.Key, values, jsondiff.AlignedPaths(key.Key, key.Contents[0], key.Contents[1])})
 	}
 	return found, nil
 }

@@ -91,10 +91,10 @@ func fillInMasked(pointer any) {
 	case *report.Circumstances:
 		part.Paths = part.PathShapes
 	case *report.Value:
-		part.Paths = jsondiff.ChangedPaths(part.Key, part.Expected, part.Actual)
+		part.Paths = jsondiff.AlignedPaths(part.Key, part.Expected, part.Actual)
 	case *difference:
 		replicas := slices.Sorted(maps.Keys(part.Values))
-		part.Paths = jsondiff.ChangedPaths(part.Key, part.Values[replicas[0]], part.Values[replicas[1]])
+		part.Paths = jsondiff.AlignedPaths(part.Key, part.Values[replicas[0]], part.Values[replicas[1]])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -95,4 +96,31 @@ func TestAPasteIsTrimmedUnlessANameHasItsSpace(t *testing.T) {
 	s.get("./?prefix=+doc-42+&build=v1.9+&since=+2026-01-01T00:00:00Z+", 200, `value="doc-42".*value="v1.9".*1–1 of 1.*doc-42`)
 	s.get("./?prefix=doc-4+", 200, `value="doc-4 ".*1–1 of 1`)
 	Equal(t, "a bot's incidents, whose prefix is as it is given", len(s.incidents("prefix=doc-42+")), 0)
+}
+
+func TestAnAddressWithAroundIsPinnedToo(t *testing.T) {
+	timed := func(replica string, counts ...int) string {
+		return regexp.MustCompile(`"pos":(\d),`).ReplaceAllString(counting(replica, counts...), `"pos":$1,"time":"2026-03-01T00:00:0${1}Z",`)
+	}
+	folder, page := recorded(t, timed("a", 1, 2, 3)+timed("b", 1, 7, 8)), "bisect?room=r&around=2026-03-01T00:02:00Z"
+	for _, replica := range []string{"a", "b"} {
+		page += "&hash=" + regexp.MustCompile(`"hash":"(\w+)"`).FindAllStringSubmatch(command(t, 0, "", "cat", "r", replica, "--local", folder), -1)[1][1]
+	}
+	startServe(t, "--local", folder).get(page, http.StatusOK, `api/v1/bisect[^"]*around=[^"]*as-of=2026-03-01T00%3A00%3A02Z`)
+}
+
+func TestARefusalsCaseKeepsItsReason(t *testing.T) {
+	lines := slices.Collect(strings.Lines(counting("b", 1, 2, 3)))
+	folder := recorded(t, counting("a", 1, 2, 3)+lines[0]+lines[2])
+	startServe(t, "--local", folder).get("case?room=r", http.StatusConflict, "lacks positions 2-2")
+}
+
+func TestADiffNamesOnlyTheItemThatAListLacks(t *testing.T) {
+	line := func(replica, list string) string {
+		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"restore":{"cut":{},"state":{"cards":[%s{"n":2},{"n":3},{"n":4}]}}}`+"\n", replica, list)
+	}
+	folder := recorded(t, line("a", `{"n":1},`)+line("b", ""))
+	for _, masks := range []string{"false", "true"} {
+		startServe(t, "--local", folder, "--mask-values="+masks).get("api/v1/diff?room=r&replica=a&replica=b", http.StatusOK, regexp.QuoteMeta(`"paths":["cards[0] (only in one)"]`))
+	}
 }

@@ -59,7 +59,7 @@ type elsewhere string
 // pinned returns the question as of its hashes' newest places, since they may recur. Positions wouldn't do, which a late run moves.
 func (found bisected) pinned() ask.Question {
 	q := found.question
-	if found.Alert != nil && found.Outcome != report.Refused && q.Around.IsZero() && q.AsOf.IsZero() {
+	if found.Alert != nil && found.Outcome != report.Refused && q.AsOf.IsZero() {
 		q.AsOf = found.Alert.Newest
 	}
 	return q

@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/facts"
-	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
@@ -89,9 +88,9 @@ func (c *Coverage) Doubt() (*ruling.Doubt, error) {
 	if len(missing) > 0 {
 		return c.in.excuseYoungGaps(ruling.ForMissing(missing)), nil
 	}
-	behind, err := c.behind()
+	agreement, err := c.in.unexaminedAgreement()
 	if err == nil {
-		err = c.in.ruleOutUnheard(ruling.Claim{Agrees: true, Behind: behind})
+		err = c.in.ruleOutUnheard(agreement)
 	}
 	if doubt, is := errors.AsType[*ruling.Doubt](err); is {
 		return doubt, nil
@@ -119,11 +118,11 @@ func (c *Coverage) RequireLoad(at history.Place) error {
 	return in.ruleOutUnheard(ruling.Claim{Agrees: true})
 }
 
-// behind lists the replicas in use that lack events, which hints that they have gone on elsewhere.
-func (c *Coverage) behind() ([]report.Behind, error) {
-	inUse := slices.DeleteFunc(slices.Clone(c.Ends), func(e *facts.End) bool { return !e.InUse })
-	if len(inUse) < 2 {
-		return nil, nil
+// unexaminedAgreement is the claim that a pass would make if it found no split. It has the replicas in use that lack events, which hints that they have gone on elsewhere.
+func (in *inquiry) unexaminedAgreement() (claim ruling.Claim, err error) {
+	claim.Agrees = true
+	if inUse := slices.DeleteFunc(slices.Clone(in.extent.Ends), func(e *facts.End) bool { return !e.InUse }); len(inUse) > 1 {
+		claim.Behind, err = (&facts.Facts{Input: in.input(), InUse: inUse}).Behind()
 	}
-	return (&facts.Facts{Input: c.in.input(), InUse: inUse}).Behind()
+	return claim, err
 }
