@@ -48,8 +48,8 @@ type examination struct {
 	deciding sync.Mutex // or the replicas of a whole state would each replay it
 }
 
-// FindDifference returns a record of some ranges that a replayer shows to be wrong, or the zero place. Those that it can't judge don't count.
-func FindDifference(forest *lineage.Forest, replayer *replay.Replayer, ranges []source.Range) (none history.Place, _ error) {
+// FindUnreproduced returns a record of some ranges that a replayer shows to be wrong, or else one that it can't judge, or the zero place.
+func FindUnreproduced(forest *lineage.Forest, replayer *replay.Replayer, ranges []source.Range) (none history.Place, _ error) {
 	x := &examination{run: &run{readers: semaphore.NewWeighted(math.MaxInt64)}, replayer: replayer, advance: func(int64) {}}
 	x.forest = func() (*lineage.Forest, error) { return forest, nil }
 	var skimmed []timeline.Skimmed
@@ -68,10 +68,12 @@ func FindDifference(forest *lineage.Forest, replayer *replay.Replayer, ranges []
 		return none, err
 	}
 	first, err := x.found.earliest(forest.Room)
-	if first == nil {
-		return none, err
+	if first != nil {
+		return first.at, err
+	} else if unjudged := x.unknown.inOrder(); len(unjudged) > 0 {
+		return unjudged[0].at, err
 	}
-	return first.at, err
+	return none, err
 }
 
 // examine fails with a refusal if some of the range can't be compared. What it has found stands all the same.

@@ -55,13 +55,17 @@ func (u *unknowns) add(e *timeline.Entry, why error) {
 	}
 }
 
+func (u *unknowns) inOrder() []unknown {
+	return slices.SortedFunc(maps.Values(u.first), func(x, y unknown) int { return judge.ComparePlaces(x.at, y.at) })
+}
+
 // firstBeside returns the refusal for the first that may hide a difference, other than one that follows those which were found.
 func (u *unknowns) firstBeside(room *timeline.Room, found *differences, earliest *difference) error {
 	bounds, err := scope.New(room, scope.Query{})
 	if err != nil {
 		return err
 	}
-	for _, next := range slices.SortedFunc(maps.Values(u.first), func(x, y unknown) int { return judge.ComparePlaces(x.at, y.at) }) {
+	for _, next := range u.inOrder() {
 		if found.hasEarlier(next.id) {
 			continue
 		} else if earliest != nil {

@@ -110,10 +110,10 @@ func (p *path) requireUnrefuted(r *replay.Replayer) error {
 			ranges = append(ranges, source.Range{Replica: w.Log.Replica, From: w.Base + 1, To: w.last})
 		}
 	}
-	if wrong, err := compare.FindDifference(p.forest, r, ranges); err != nil {
+	if wrong, err := compare.FindUnreproduced(p.forest, r, ranges); err != nil {
 		return err
 	} else if wrong.Pos != 0 {
-		return p.refuted("it may carry the wrong outcome at position %d of replica %q", wrong.Pos, wrong.Replica)
+		return p.refuted("it may carry a wrong outcome at position %d of replica %q, which the reducer doesn't reproduce", wrong.Pos, wrong.Replica)
 	}
 	own, err := hashAt(p.root, p.root.Base)
 	for _, w := range witnesses {

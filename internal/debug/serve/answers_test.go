@@ -61,7 +61,8 @@ func TestAWrongQuestionIsNeverTakenForAnother(t *testing.T) {
 		s.get("api/v1/"+address, status, `^\{"error":"`)
 		s.get(strings.TrimPrefix(address, "incidents"), status, `role="alert"`)
 	}
-	s.get("case?room=doc-43", 422, "no culprit")
+	s.get("case?room=doc-43", 409, "lacks positions 4-5")
+	s.get("case?room=doc-42&until=b:2", 422, "no culprit")
 }
 
 func TestTheListGoesByItsFilters(t *testing.T) {

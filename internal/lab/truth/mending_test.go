@@ -26,6 +26,15 @@ import (
 
 var shopsFlag = flag.Uint64("shops", 400, "rooms for each property of the mending commands")
 
+// shopSeeds begins with rooms that got a wrong result once: by a guessed source, and by a wrong record that can't be replayed.
+func shopSeeds() []uint64 {
+	seeds := []uint64{378, 1011718}
+	for i := range *shopsFlag {
+		seeds = append(seeds, *firstFlag+i)
+	}
+	return seeds
+}
+
 // answerRate counts the questions that had an answer.
 type answerRate struct{ asked, answered int }
 
@@ -101,7 +110,7 @@ func (s *shop) checkRebuilt(server *shopServer, rebuilt *rebuild.Result) string 
 func TestMendingGivesTheSoundStateOrRefuses(t *testing.T) {
 	t.Parallel()
 	var compared, rebuilt [2]answerRate // with something lost, and with nothing
-	for seed := *firstFlag; seed < *firstFlag+*shopsFlag; seed++ {
+	for _, seed := range shopSeeds() {
 		s, mended, kind := newShop(seed), mendedShop{int(seed % 3)}, 0
 		if s.hasLostNothing() {
 			kind = 1
@@ -150,7 +159,7 @@ func (s *shop) lacksRecords(t *testing.T, q verdict.Query) bool {
 func TestNoReaderVouchesForARangeThatAVerdictRefuses(t *testing.T) {
 	t.Parallel()
 	var refused [3]int
-	for seed := *firstFlag; seed < *firstFlag+*shopsFlag; seed++ {
+	for _, seed := range shopSeeds() {
 		s := newShop(seed)
 		if s.hasLostNothing() {
 			continue
