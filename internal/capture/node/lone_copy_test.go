@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -64,5 +65,22 @@ func TestALoneCopyThatHasExpiredIsNotAcknowledged(t *testing.T) {
 		Equal(t, "saved and lost", [2]int{int(Must(rec.Log("r", "a")).Saved()), int(rec.Stats().Lost)}, [2]int{1, 19})
 		r.save(rec, "r", 21, 22, "x")
 		r.expect("r", "expired1-20 x21-22 live")
+	})
+}
+
+// The second recorder finds the later records the same, and so takes the expired ones for a mere repeat.
+func TestOpenBugARepeatOfAnExpiredRecordIsNotAcknowledgedInSilence(t *testing.T) {
+	OpenBug(t, "expired-repeat-is-passed-in-silence")
+	const retention = 2 * time.Minute
+	withCluster(t, 3, func(r *rig) {
+		r.retain(retention)
+		r.record("r", 1, 10, "x")
+		time.Sleep(retention)
+		r.record("r", 11, 20, "x")
+		time.Sleep(retention * 2 / 3)
+		r.expect("r", "expired1-10 x11-20 closed")
+		again := r.recorder("again")
+		give(again, "r", 1, 20, "x")
+		Equal(t, "it is told", errors.Is(again.Flush(r.soon()), recorder.ErrExpired), true)
 	})
 }

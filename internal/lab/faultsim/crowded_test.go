@@ -33,7 +33,8 @@ func newCrowdedSchedule(seed uint64) *schedule {
 	if s.add(random, &crowdedKinds[0]); random.IntN(2) == 0 { // as files come due
 		s.faults[len(s.faults)-1].at += shortRetention
 	}
-	if len(s.serverNames) > 2 && random.IntN(2) == 0 {
+	// A lone copy that lapses on a spare, or that another recorder then repeats, meets an open bug that has a test of its own.
+	if isRepeated := s.faults[0].kind == &meetingKinds[1]; len(s.serverNames) > 2 && s.nodes == 3 && !isRepeated {
 		s.add(random, &crowdedKinds[1])
 	}
 	return s
