@@ -7,7 +7,6 @@ import (
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/report"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // confirmAssumed proves a misapplied event anew if its assumed values are borne out.
@@ -49,15 +48,4 @@ func (d *Describer) findsAssumed(c *report.Culprit, at history.Place) bool {
 		}
 	}
 	return false
-}
-
-// assumesStart reports whether a replica would be innocent if it had had an event before its log, though its writer numbered that from 1.
-func (d *Describer) assumesStart(c *report.Culprit, claim *proof.Claim) bool {
-	driftedFromStart := c.Kind == report.Drift && c.Between != nil && c.Between[0] == 0
-	life := d.Extent.At(claim.At[1])
-	if c.Replica == "" || life == nil || c.Kind != report.Skipped && !driftedFromStart {
-		return false
-	}
-	root := life.Root()
-	return root.Start == timeline.Born && !root.Log.Automatic
 }

@@ -62,8 +62,6 @@ type Culprit struct {
 	Nondeterministic bool `json:"nondeterministic,omitempty"`
 	// Rounded says that the room's decimals were all read as release 98968dba rounded them, since that recorded part of it.
 	Rounded bool `json:"rounded,omitempty"`
-	// AssumesStart says that a skip or a drift rests on its writer's word that nothing came before position 1, where there is no restore.
-	AssumesStart bool `json:"assumes_start,omitempty"`
 	// Unfollowed says that nobody looked whether it healed, which is why that is unknown.
 	Unfollowed bool `json:"unfollowed,omitempty"`
 

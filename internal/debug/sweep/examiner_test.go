@@ -56,7 +56,7 @@ func TestUnderAnyWrongReducerItListsWhatTheRecordsShow(t *testing.T) {
 }
 
 func TestASkipOnALiveReplicaIsListedThoughTheReducerFails(t *testing.T) {
-	logs, _, err := sim.Generate(sim.Config{Seed: 7, Events: 500, Rate: 100, Keys: 100, Faults: []sim.Fault{{Kind: sim.Skipped, Event: 100, Replicas: []int{1}, Key: "y"}}})
+	logs, _, err := sim.Generate(sim.Config{Seed: 7, Events: 500, Rate: 5, Keys: 100, Faults: []sim.Fault{{Kind: sim.Skipped, Event: 100, Replicas: []int{1}, Key: "y"}}})
 	Check(err)
 	synctest.Test(t, func(t *testing.T) {
 		var src memory.Source

@@ -24,6 +24,7 @@ func TestTheLastCheckCatchesWhatTheJudgeMisses(t *testing.T) {
 		},
 	} {
 		p, a, b := newPlay()
+		openEmpty(a, b)
 		run(40, "n+1", a, b)
 		end(a, b)
 		err := verdict.DecideWithNoFindings(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()})

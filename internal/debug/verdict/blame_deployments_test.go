@@ -83,7 +83,7 @@ func newDeployment(seed uint64, withOdd, opened bool) *deployment {
 		named, checked, change, how := names(), checks(), "", form()
 		if checked {
 			from.log("check", form())
-			d.mayBeStored = d.mayBeStored && migrated[from]
+			d.mayBeStored = d.mayBeStored && (migrated[from] || olds > 1 && !named) // its source may be the other old one
 		}
 		switch {
 		case migrated[from] && !redoes:

@@ -166,6 +166,7 @@ func TestAListedLoaderLosesItsNameOnceARivalLoads(t *testing.T) {
 func TestLoadersAtOneCutWithNoFromFindTheirSourceWhateverTheirNames(t *testing.T) {
 	for _, names := range [][]string{{"p", "q"}, {"q", "p"}} {
 		p, a, b := newPlay()
+		openEmpty(a, b)
 		run(2, "n+1", a, b)
 		for i, name := range names {
 			p.cast(name).restores(a, fmt.Sprint("unit=", i+1), "state", false)

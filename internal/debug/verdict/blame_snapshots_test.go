@@ -109,6 +109,7 @@ func TestASourceIsNotSaidToSkipWhatOnlyItsJoinerLacks(t *testing.T) {
 		named, except, sourceGetsIt, relayed := way&1 != 0, way&2 != 0, way&4 != 0, way&8 != 0
 		t.Run(fmt.Sprintf("from %v, except %v, the source gets it %v, relayed %v", named, except, sourceGetsIt, relayed), func(t *testing.T) {
 			p, a, b := newPlay()
+			openEmpty(a, b)
 			run(5, "n+1", a, b)
 			parent, child := a.make("k+1"), a.make("j+1")
 			b.apply(child)

@@ -16,7 +16,7 @@ func TestOwnHashesAreComparedAfterAHarmlessSkip(t *testing.T) {
 		"equal":                 {"k<1", 0, 0, "agree"},
 		"apart":                 {"k<1", 30, 90, "drift [] between [31 32]"},
 		"apart for a while":     {"k<1", 30, 40, "drift [] between [31 32] healed"},
-		"apart from the skip":   {"k<1", 0, 90, "drift [] between [0 2]"},
+		"apart from the skip":   {"k<1", 0, 90, "earlier"},
 		"an event with no keys": {"nothing", 30, 40, "drift [] between [31 32] healed"},
 	} {
 		t.Run(name, func(t *testing.T) {

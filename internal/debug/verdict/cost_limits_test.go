@@ -167,10 +167,11 @@ func TestEveryReplicaCountsHoweverManyThereAre(t *testing.T) {
 func TestASweptRoomIsNotReadAgainForASkippedFirstEvent(t *testing.T) {
 	t.Parallel()
 	p, a, b := newPlay()
-	run(1, "n+1", a, b)
+	run(8, "n+1", a, b)
 	a.make("cold=1")
 	b.apply(a.make("n+1"))
 	run(20_000, "n+1", a, b)
+	p.spaceOut(2 * time.Second)
 	src := p.capture()
 	unswept := ask(t, src, verdict.Query{Reducer: p.reducer()})
 	sweep(t, visit.NewSweeper(src, src, p.reducer()))

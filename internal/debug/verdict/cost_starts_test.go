@@ -52,7 +52,7 @@ func askAboutColdDrifts(t *testing.T, healedSplits int) *tally {
 	p.sweep(t, src)
 	counted := &tally{Source: src}
 	report := ask(t, counted, verdict.Query{Reducer: p.reducer()})
-	Equal(t, "the lasting split's keys", report.Lasting.Keys, []string{"cold0"})
+	Equal(t, "the suspect's keys", report.Suspect.Keys, []string{"cold0"})
 	return counted
 }
 

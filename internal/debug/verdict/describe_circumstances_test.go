@@ -32,7 +32,7 @@ func TestADriftAndASkipHaveTheirCircumstances(t *testing.T) {
 		"a sound check clears the older build": {
 			"p:1 x=1 build v1, p:2 y=1 build v3, checksum, secretly x=9, p:3 x=2 build v3", "map[a:[v1] b:[v3]] [x] 3",
 		},
-		"a skip": {"p:1 x=1 build v1, p:3 x=2 build v3", "map[a:[v1] b:[v3]] [] 0"},
+		"a skip": {"checksum, p:1 x=1 build v1, p:3 x=2 build v3", "map[a:[v1] b:[v3]] [] 0"},
 	} {
 		w := &world{Source: script.NewRoom(peer + c.script).Source()}
 		for _, split := range []*report.Culprit{ask(t, w, verdict.Query{}).Culprit, sweep(t, w.sweeper(w)).Splits[0]} {

@@ -84,6 +84,7 @@ func TestABadRestartAfterASkip(t *testing.T) {
 	for _, form := range []string{"state", "hash"} {
 		t.Run(form, func(t *testing.T) {
 			p, a, b := newPlay()
+			openEmpty(a, b)
 			b.apply(a.make("y+1"))
 			a.make("k=2")
 			b.apply(a.make("x+1"))

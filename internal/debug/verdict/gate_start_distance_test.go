@@ -96,8 +96,8 @@ func TestNoDistanceHidesADoubt(t *testing.T) {
 func TestASweptRoomThatBeganEmptyIsNotReadWholeForSignsOfALateStart(t *testing.T) {
 	t.Parallel()
 	for want, fault := range map[string]func(a, b *actor){
-		"skipped a:1 on b [cold]":             func(a, _ *actor) { a.make("cold=1") },
-		"drift on b [cold] between [0 15001]": func(a, b *actor) { b.secretly("cold=1"); run(1, "cold+1", a, b) },
+		"skipped a:1 on b [cold]":                              func(a, _ *actor) { a.make("cold=1") },
+		"earlier; suspect drift on b [cold] between [0 15001]": func(a, b *actor) { b.secretly("cold=1"); run(1, "cold+1", a, b) },
 	} {
 		p, a, b := newPlay()
 		run(15000, "n+1", a, b)

@@ -81,5 +81,7 @@ func TestABusyOpeningRefusesNoLaterDrift(t *testing.T) {
 	run(3000, "n+1", a, b)
 	b.secretly("k=7")
 	run(1, "k+1", a, b)
+	p.wantDoubts(t, "earlier; suspect drift on b [k] between [0 5001]")
+	b.log("check", "hash") // whose cut has no event from before the log
 	p.wantDoubts(t, "drift on b [k] between [0 5001]")
 }

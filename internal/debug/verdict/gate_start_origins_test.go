@@ -19,6 +19,7 @@ func TestADriftIsNamedInALogThatIsBehindOnManyOrigins(t *testing.T) {
 	}
 	b.secretly("y=5")
 	b.apply(a.make("y+1"))
+	b.log("check", "hash") // whose cut has no event from before the log
 	for i := range origins {
 		a.makeAs(fmt.Sprint("u", i), "x+1")
 	}

@@ -3,14 +3,12 @@ package verdict_test
 import (
 	"encoding/json"
 	"fmt"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
@@ -34,11 +32,7 @@ func openEmpty(actors ...*actor) {
 }
 
 // In each, b is either at fault, or healthy with one event before its log, of which no record hints but for unequal first hashes.
-//
-// Limit: A log that begins in a running room with `"pos":1` and no restore can be named for a skip or a drift, if no record hints
-// at its start. The report's first lines say that it takes the writer's word, and the culprit has `assumes_start`. What to do: open
-// each log with a `restore`.
-func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
+func TestAFirstPositionThatIsGivenByNumberRulesOutNoEarlierEvent(t *testing.T) {
 	unmentioned := func(b *actor, late bool) {
 		if !late {
 			b.secretly("k+5")
@@ -48,7 +42,7 @@ func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
 		beginCapture(b)
 	}
 	for want, past := range map[string]func(a, b *actor, late bool){
-		"skipped v:1 on b [cold] []": func(a, b *actor, late bool) {
+		"earlier; suspect skipped v:1 on b [cold]": func(a, b *actor, late bool) {
 			parent, child := a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
 			if late {
 				b.apply(child)
@@ -57,7 +51,7 @@ func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
 			b.apply(parent)
 			run(2, "n+1", a, b)
 		},
-		"drift on b [k] between [0 3] []": func(a, b *actor, late bool) {
+		"earlier; suspect drift on b [k] between [0 3]": func(a, b *actor, late bool) {
 			unmentioned(b, late)
 			b.apply(a.make("n+1"), a.make("n+1"), a.make("k+1"))
 		},
@@ -73,9 +67,6 @@ func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
 		past(a, b, true)
 		sameRecords(t, faulty, late)
 		Equal(t, "the answer", faulty.readings(t), want)
-		for _, p := range []*play{faulty, late} {
-			Equal(t, "the first lines of "+want+" say what is taken on trust", p.saysItTrustsTheStart(t), !strings.HasPrefix(want, "earlier"))
-		}
 	}
 }
 
@@ -311,18 +302,10 @@ func TestARepeatFromBeforeTheLogsOfWholeStatesIsNoSkipOfThePeer(t *testing.T) {
 	}
 }
 
-func (p *play) saysItTrustsTheStart(t *testing.T) bool {
-	var text strings.Builder
-	Check((&render.Verdict{Report: ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})}).Text(&text))
-	firstLines, _, _ := strings.Cut(text.String(), "\n\n")
-	return strings.Contains(firstLines, "That holds if nothing came before position 1, as the log's writer says.")
-}
-
-func TestASkipAfterAnOpeningRestoreTakesNothingOnTrust(t *testing.T) {
+func TestASkipAfterAnOpeningRestoreIsNamed(t *testing.T) {
 	p, a, b := newPlay()
 	openEmpty(a, b)
 	a.make("cold=1")
 	run(2, "n+1", a, b)
 	Equal(t, "the answer", p.readings(t), "skipped a:1 on b [cold] []")
-	Equal(t, "it trusts the start", p.saysItTrustsTheStart(t), false)
 }

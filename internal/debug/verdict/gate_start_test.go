@@ -66,10 +66,12 @@ func TestAnEmptyOpeningRestoreProvesASkipOfAFirstEvent(t *testing.T) {
 
 func TestASkipThatDescendsFromTheLogsOwnRecordsNeedsNoOtherProof(t *testing.T) {
 	p, a, b := newPlay()
-	run(3, "n+1", a, b)
+	run(8, "n+1", a, b)
 	a.makeAs("u", "k=1")
 	a.makeAs("v", "cold=1")
 	run(1, "k=2", a, b)
+	p.wantDoubts(t, "earlier; suspect skipped v:1 on b [cold]; lead skipped u:1 on b [k] healed") // those may all be late parents
+	p.spaceOut(2 * time.Second)
 	p.wantDoubts(t, "skipped u:1 on b [k] healed; lasting skipped v:1 on b [cold]")
 }
 

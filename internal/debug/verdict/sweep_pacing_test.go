@@ -100,3 +100,16 @@ func TestSlowListingsDoNotPutOffASkipByMinutes(t *testing.T) {
 		})
 	}
 }
+
+// The loaders' source is contested, so no visit can follow the logs, and the drift is only a suspect, so nothing is listed.
+func TestTheSweeperComesToRestInASmallRoomThatItCannotFollow(t *testing.T) {
+	d := newDeployment(25, false, false)
+	src := d.source()
+	s := visit.NewSweeper(src, src, d.reducer())
+	var last visit.Swept
+	for range 3 {
+		last = Must(s.Sweep(t.Context(), room))
+	}
+	Equal(t, "listed splits", len(last.Splits), 0)
+	Equal(t, "another visit is due", last.Again || last.Behind, false)
+}

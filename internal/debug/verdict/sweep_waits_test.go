@@ -68,7 +68,7 @@ func TestASkipThatWaitsForASilentRecorderHasADueTime(t *testing.T) {
 
 func TestAWaitForARecorderPutsOffNoLaterSkip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, seq := newWorld(skipOnB), 3
+		w, seq := newWorld("a: p:1 x+1, p:2 x+1, p:3 y+1\nb: check, p:1 x+1, p:3 y+1"), 3
 		w.SetTail(room, "b", source.Live)
 		s := w.sweeper(distant{world: w, fresh: 6 * time.Second})
 		for want := 1; want <= 2; want++ {

@@ -1,6 +1,7 @@
 package truth_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -38,6 +39,10 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		traced            = sim.Style{From: true, Checked: true, Listed: true}
 		agree             = report.Report{Outcome: report.Agree}
 	)
+	var wait acts // for a quarter of a minute
+	for seq := range uint64(15) {
+		wait = append(wait, write(id("w", seq+1), "add", "g"))
+	}
 	skipOf := func(a sim.Act) *culprit { return &culprit{Kind: report.Skipped, ID: &a.ID, Replica: "b"} }
 	refused := func(reason source.Reason, suspect *culprit) report.Report {
 		return report.Report{Outcome: report.Refused, Reason: reason, Suspect: suspect}
@@ -67,8 +72,9 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		"a skip follows an opening restore": {
 			room: []acts{{open, x1, x2}, {open, x2}}, report: refused(source.Earlier, skipOf(x1)), class: needless + "earlier",
 		},
-		"a skip follows its own ancestor": {
-			room: []acts{{x1, x2, x3}, {x1, x3}}, report: refused(source.Earlier, skipOf(x2)), class: needless + "earlier",
+		"a skip follows an ancestor that may have come late": {room: []acts{{x1, x2, x3}, {x1, x3}}, report: refused(source.Earlier, skipOf(x2))},
+		"a skip follows an ancestor that came after the grace": {
+			room: []acts{slices.Concat(wait, acts{x1, x2, x3}), slices.Concat(wait, acts{x1, x3})}, report: refused(source.Earlier, skipOf(x2)), class: needless + "earlier",
 		},
 		"a check shows that the skipper began empty": {
 			room: []acts{{x1, x2, x3}, {x1, x3, check}}, report: refused(source.Earlier, skipOf(x2)), class: needless + "earlier",

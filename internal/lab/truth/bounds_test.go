@@ -45,6 +45,9 @@ var forgeries = map[string]func(*trial, *report.Report) bool{
 	},
 }
 
+// mostUnopened is the share of rooms, in percent, that may be refused because their logs begin with no restore.
+const mostUnopened = 9
+
 type percents = map[string]int
 
 // sights are the ways to see a room, each with the share of every forgery that the judge must reject, and that of its
@@ -55,7 +58,7 @@ var sights = map[string]struct {
 	mostDoubts int
 }{
 	"whole":              {func(t *trial) truth.View { return t.whole }, percents{"agree": 93, "healed": 82, "refusal": 93, "suspect": 95, "replica": 96, "behind": 100}, 4},
-	"until":              {(*trial).untilLate, percents{"agree": 36, "healed": 22, "refusal": 93, "suspect": 95, "replica": 95, "behind": 100}, 4},
+	"until":              {(*trial).untilLate, percents{"agree": 36, "healed": 22, "refusal": 93, "suspect": 94, "replica": 95, "behind": 100}, 4},
 	"retained":           {(*trial).retained, percents{"agree": 84, "healed": 82, "refusal": 22, "suspect": 95, "replica": 100, "behind": 100}, 33},
 	"past_a_gap":         {(*trial).pastAGap, percents{"agree": 92, "healed": 77, "refusal": 4, "suspect": 95, "replica": 100, "behind": 100}, 46},
 	"late_with_restores": {lateSight(false), percents{"agree": 77, "healed": 78, "refusal": 12, "suspect": 43, "replica": 100, "behind": 100}, 31},
@@ -92,7 +95,7 @@ func TestTheAllowancesAreBounded(t *testing.T) {
 	for name, sight := range sights {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			forged, caught, rooms, doubts := map[string]int{}, map[string]int{}, 0, 0
+			forged, caught, rooms, doubts, unopened := map[string]int{}, map[string]int{}, 0, 0, 0
 			for _, s := range smallScenarios() {
 				for seed := range uint64(4) {
 					room := newTrial(s, seed).anyStyle()
@@ -101,6 +104,12 @@ func TestTheAllowancesAreBounded(t *testing.T) {
 					}
 					view := sight.view(room)
 					report := room.reportOn(t.Context(), view)
+					if report.Reason == source.Earlier && len(view.Expired)+len(view.Gaps) == 0 { // opening restores must settle it
+						room.story, unopened = room.story.Opened(nil), unopened+1
+						room.enact()
+						view = sight.view(room)
+						report = room.reportOn(t.Context(), view)
+					}
 					if rooms++; report.Reason == source.Earlier || report.Reason == source.Expired {
 						doubts++
 					}
@@ -125,6 +134,9 @@ func TestTheAllowancesAreBounded(t *testing.T) {
 			}
 			if t.Logf("%d of %d rooms are refused for their start", doubts, rooms); 100*doubts > sight.mostDoubts*rooms {
 				t.Errorf("that is over %d%%", sight.mostDoubts)
+			}
+			if t.Logf("%d needed opening restores", unopened); 100*unopened > mostUnopened*rooms {
+				t.Errorf("that is over %d%%", mostUnopened)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
 )
@@ -26,17 +27,7 @@ func TestTwinsOfACaptureThatBeganLate(t *testing.T) {
 		skips   = storyOf([]acts{{x, s, last}, {x, last}})
 		healthy = storyOf([]acts{{u, x, s, last}, {u, s, x, last}})
 	)
-	text := func(story sim.Story, uncaptured ...int) (text []byte) {
-		room := sim.Enact(story, sim.Style{})
-		for i, replica := range room.Replicas {
-			for pos, r := range room.Log(replica)[uncaptured[i]:] {
-				r.Pos, r.Time = history.Pos(pos+1), 0
-				text = lines.Append(text, roomName, replica, &r, nil)
-			}
-		}
-		return text
-	}
-	if one, other := text(skips, 0, 0), text(healthy, 1, 2); !bytes.Equal(one, other) {
+	if one, other := numberedFromOne(skips, 0, 0), numberedFromOne(healthy, 1, 2); !bytes.Equal(one, other) {
 		t.Fatalf("the records differ:\n%s\n%s", one, other)
 	}
 	agree := &report.Report{Outcome: report.Agree}
@@ -56,7 +47,7 @@ func TestTwinsOfACaptureThatBeganLate(t *testing.T) {
 	child.Parents = []history.ID{middle.ID, u.ID}
 	for _, parts := range [][]acts{{{x, middle, child, last}, {x, last}}, {{u, x, s, last}, {u, x, last}}} {
 		if truth.NewJudge(sim.Enact(storyOf(parts), sim.Style{})).Check(agree, truth.View{}) == nil {
-			t.Errorf("%s may agree", text(storyOf(parts), 0, 0))
+			t.Errorf("%s may agree", numberedFromOne(storyOf(parts), 0, 0))
 		}
 		room := specimen{Story: storyOf(parts), Ways: []circumstance{oracle, unswept, following}}
 		if failed := room.put(t.Context()); failed != nil {
@@ -117,4 +108,43 @@ func TestALateCaptureWithAnErrorThatCancelsAnOlderOneAgreesOnlyAfterChecks(t *te
 // A log that lacks an origin's first event, and finds its key written, may have begun after it.
 func TestAPageWhoseDriftPassesForALateStartIsRefused(t *testing.T) {
 	examineSeed(t, "a_shared_fault_and_another_on_its_key", 25000085)
+}
+
+// In one room b is at fault. In the other it had one event before its log: one that no log mentions, or one that came ahead of its parent.
+func TestTwinsOfALogThatBeginsAtPositionOne(t *testing.T) {
+	type acts = []sim.Act
+	var (
+		x1, x2, x3 = write(id("x", 1), "add", "n"), write(id("x", 2), "add", "cold"), write(id("x", 3), "add", "n")
+		y, u       = write(id("y", 1), "add", "k"), write(id("u", 1), "add", "k")
+		stray      = sim.Act{Kind: sim.Mutate, Payload: u.Payload}
+	)
+	for name, c := range map[string]struct {
+		a, faulty, healthy acts
+		suspect            *report.Culprit
+	}{
+		"a drift": {acts{x1, y}, acts{x1, stray, y}, acts{u, x1, y}, driftIn("k", "b", 0, 2, map[string]history.Pos{"b": 2}).Culprit},
+		"a skip":  {acts{x1, x2, x3}, acts{x1, x3}, acts{x2, x1, x3}, &report.Culprit{Kind: report.Skipped, ID: &x2.ID, Replica: "b"}},
+	} {
+		faulty, healthy := storyOf([]acts{c.a, c.faulty}), storyOf([]acts{c.a, c.healthy})
+		expect.Equal(t, "the records of "+name, string(numberedFromOne(faulty, 0, 0)), string(numberedFromOne(healthy, 0, 1)))
+		objection := func(story sim.Story) string {
+			refusal := &report.Report{Outcome: report.Refused, Reason: source.Earlier, Suspect: c.suspect}
+			return classOf(truth.NewJudge(sim.Enact(story, sim.Style{})).Check(refusal, truth.View{}))
+		}
+		const needless = "a needless refusal as earlier"
+		expect.Equal(t, "a refusal of "+name, objection(faulty), "")
+		expect.Equal(t, "if its log opens with a restore", objection(faulty.Opened(nil)), needless)
+	}
+}
+
+// numberedFromOne returns the lines of each log past so many records, as a capture that begins there has them, but for their times.
+func numberedFromOne(story sim.Story, uncaptured ...int) (text []byte) {
+	room := sim.Enact(story, sim.Style{})
+	for i, replica := range room.Replicas {
+		for pos, r := range room.Log(replica)[uncaptured[i]:] {
+			r.Pos, r.Time = history.Pos(pos+1), 0
+			text = lines.Append(text, roomName, replica, &r, nil)
+		}
+	}
+	return text
 }

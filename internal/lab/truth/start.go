@@ -3,6 +3,7 @@ package truth
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
@@ -140,7 +141,13 @@ func (h *hearing) isSuspectOnAnEmptyStart(f *fault) bool {
 		shown := explained || slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
 		return *suspect.ID == h.events[f.event].id && h.mayHaveHad(l, f.event) && !shown
 	case report.Drift: // if that event would explain the first that is seen of the key
+		if seenFirst := f.atStart || f.shown == h.firstHash(l); seenFirst && suspect.Positions[f.shown.Replica] == f.shown.Record.Pos && !l.opensWithARestore() && !h.statesItsEvents(l) {
+			return true // one that no log mentions would
+		}
 		return slices.ContainsFunc(h.events, func(e *event) bool {
+			if h.statesItsEvents(l) && h.ancestors(h.numbers[e.id]).meets(l.held) { // a cut rules out that it came ahead of its parent
+				return false
+			}
 			explains := f.atStart && e.moments[0].Record.Change(f.keys[0]) != nil || f.hashed() && f.shown == h.firstHash(l)
 			return explains && h.mayHaveHad(l, h.numbers[e.id])
 		})
@@ -157,9 +164,33 @@ func (h *hearing) opensUnequal(f *fault) bool {
 	return opening && slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 && h.cut(m).empty() })
 }
 
-// mayHaveHad reports whether a lineage has no opening restore, and no record of an event or of any of its ancestors.
+// mayHaveHad reports whether a lineage has no opening restore, and no record of an event. Any of its ancestors came soon enough to be a late parent.
 func (h *hearing) mayHaveHad(l *lineage, e int) bool {
-	return !l.opensWithARestore() && !l.held.has(e) && !h.ancestors(e).meets(l.held)
+	return !l.opensWithARestore() && !l.held.has(e) && !h.ancestors(e).meets(l.held.without(h.earlyEvents(l)))
+}
+
+// earlyEvents returns those that a lineage applies until its records show that a parent's grace is surely over. A long pause may be a step of the clock.
+func (h *hearing) earlyEvents(l *lineage) *events {
+	const over, mostOfAPause = 12500 * time.Millisecond, 2500 * time.Millisecond
+	early, records := new(events), h.records(l)
+	for i, run := 0, time.Duration(0); i < len(records) && run < over; i++ {
+		if records[i].event != none {
+			early.add(records[i].event)
+		}
+		run += min(mostOfAPause, max(0, time.Duration(records[i].Record.Time-records[max(i, 1)-1].Record.Time)))
+	}
+	return early
+}
+
+// statesItsEvents reports whether a lineage's first check or restore gives a cut that is known to be its own. Any event from before its log would be there.
+func (h *hearing) statesItsEvents(l *lineage) bool {
+	hash := h.firstHash(l)
+	if hash == nil || isEvent(hash) {
+		return false
+	} else if isRestore(hash) {
+		return hash.Record.Extra.From.Pos > 0 && !h.cut(hash).empty()
+	}
+	return len(hash.Record.Extra.Cut) > 0
 }
 
 func (l *lineage) opensWithARestore() bool {

@@ -30,10 +30,10 @@ func TestAStoredStateThatOnlyAFirstHashShowsIsNoDrift(t *testing.T) {
 	expect.Equal(t, "with that as a reading", passes(healthy, report.OrLateStart), false)
 }
 
-// Replica a drifts and b loads its state, or both begin from a stored state and b restarts.
+// Replica a drifts and b loads its state, or both begin from a stored state and b restarts. The checks' cuts rule out an event before a log.
 func TestAResyncWithNoFromHasTheRecordsOfAStoredState(t *testing.T) {
 	x, cold := write(id("x", 1), "add", "j"), write(id("y", 1), "add", "k").Payload
-	stored, stray, check := sim.Act{Kind: sim.Open, Payload: cold}, sim.Act{Kind: sim.Mutate, Payload: cold}, sim.Act{Kind: sim.Inspect}
+	stored, stray, check := sim.Act{Kind: sim.Open, Payload: cold}, sim.Act{Kind: sim.Mutate, Payload: cold}, sim.Act{Kind: sim.Inspect, Traced: true}
 	save, load := sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
 	mayRefuse := func(room *sim.Reality, replica string, at history.Pos) bool {
 		r := driftIn("k", replica, 0, at, map[string]history.Pos{replica: at})
