@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,6 +72,9 @@ func TestAClockThatIsSetAfterASlowLoadProvesNoSkipOnAPage(t *testing.T) {
 		}
 		for found, seq := range []int{1, 3} {
 			event := addition(seq, found)
+			if found == 0 {
+				event.Changes[0].Before = nil
+			}
 			event.Time = time.Now().Add(-15 * time.Second)
 			Check(b.Append(event))
 		}
@@ -83,7 +87,6 @@ func TestAClockThatIsSetAfterASlowLoadProvesNoSkipOnAPage(t *testing.T) {
 
 // Replica b skips u:2, and closes 20 seconds later. One of its peers gets the event only then.
 func TestALaggingPeerHidesNoOldSkip(t *testing.T) {
-	OpenBug(t, "lagging-peer-refuses-an-old-skip")
 	for _, peers := range [][2]string{{"a", "c"}, {"c", "a"}} {
 		withCluster(t, 3, func(r *rig) {
 			home, silent := r.recorder("home"), r.recorder("silent")
@@ -93,7 +96,7 @@ func TestALaggingPeerHidesNoOldSkip(t *testing.T) {
 			for n := 1; n <= 3; n++ {
 				addOne(prompt, n, n)
 			}
-			applyFound(b, 1, 0)
+			addOne(b, 1, 1)
 			applyFound(b, 3, 1)
 			time.Sleep(20 * time.Second)
 			for n := 1; n <= 3; n++ {
@@ -126,6 +129,33 @@ func TestAnyPeersRecordDatesASkippedEvent(t *testing.T) {
 			Check(home.Close(r.soon()))
 			page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 4}, {Replica: "b", Pos: 4}}}
 			Equal(r.T, "the page, where "+peers[1]+" lags", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, report.Split)
+		})
+	}
+}
+
+// Replica b skips u:2 in a room that then goes quiet, and closes some time later. The silent recorder may have had it next.
+func TestAHoleAgesUntilItsLogCloses(t *testing.T) {
+	for _, c := range []struct {
+		open   time.Duration
+		sealed bool
+		want   string
+	}{{2 * time.Minute, false, "skipped u:2 on b"}, {2 * time.Minute, true, "skipped u:2 on b"}, {3 * time.Second, false, "refused"}, {3 * time.Second, true, "refused"}} {
+		withClusterAs(t, 3, retainAWeek, func(r *rig) {
+			home, silent := r.recorder("home"), r.recorder("silent")
+			time.Sleep(5 * time.Second)
+			crash(silent)
+			logs := loadNew(home, "a", "b")
+			time.Sleep(time.Second)
+			addOne(logs[0], 2, 2)
+			addOne(logs[0], 3, 3)
+			applyFound(logs[1], 3, 1)
+			time.Sleep(c.open)
+			Check(home.Close(r.soon()))
+			if time.Sleep(time.Minute); c.sealed {
+				r.sealGone(r.reader)
+			}
+			page := verdict.Query{States: []history.Place{{Replica: "a", Pos: 4}, {Replica: "b", Pos: 3}}}
+			Equal(r.T, fmt.Sprintf("the page, for %+v", c), r.outcomeOf(page), c.want)
 		})
 	}
 }

@@ -19,7 +19,7 @@ func (l *Log) Spans(writeOffs []protocol.WriteOff, live map[protocol.Session]boo
 			through = r.wholeThrough(writeOffs)
 		}
 		if !through.IsZero() {
-			spans = append(spans, source.Span{First: p.From, Last: p.To, Period: source.Period{From: protocol.TimeOf(cmp.Or(r.Began, r.Epoch)), Through: through}})
+			spans = append(spans, source.Span{First: p.From, Last: p.To, Period: source.Period{From: protocol.TimeOf(cmp.Or(r.Began, r.Epoch)), Through: through}, Idle: r.idleBeforeClose()})
 		}
 	}
 	return spans
@@ -37,4 +37,12 @@ func (r *Run) wholeThrough(writeOffs []protocol.WriteOff) time.Time {
 		}
 	}
 	return r.closedAt()
+}
+
+// idleBeforeClose is source.Span.Idle. It is zero unless the run's own host closed it, and said when it gave the last event.
+func (r *Run) idleBeforeClose() time.Duration {
+	if !r.Closed || r.Drained || r.Sealed || r.Lasted == 0 {
+		return 0
+	}
+	return max(r.OpenFor()-r.Lasted, 0)
 }

@@ -33,7 +33,7 @@ func refusingHole(room *timeline.Room, young bool) source.Silence {
 	return room.RefusingUntraced()
 }
 
-// lasted reports whether a life, or one that goes on from it, has lacked the event for the grace by its own records, or does under a running writer.
+// lasted reports whether a life, or one that goes on from it, has lacked the event for the grace by its own records or until its close, or does under a running writer.
 func (h Hole) lasted(forest *lineage.Forest, life *lineage.Life, from history.Pos) bool {
 	log := life.Log
 	first, err := log.At(from)
@@ -43,7 +43,8 @@ func (h Hole) lasted(forest *lineage.Forest, life *lineage.Life, from history.Po
 		return false
 	}
 	stillWritten := life.End == log.End && log.Running && !slices.Contains(log.Unproved, life.End+1)
-	if stillWritten || scope.GraceLiesBetween(first, last, forest, h.Event, h.Held) {
+	heldOpen := first.Kind != history.Check && log.IdleAfter(life.End) >= scope.Grace // so it was a skip under a running writer
+	if stillWritten || heldOpen || scope.GraceLiesBetween(first, last, forest, h.Event, h.Held) {
 		return !slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool { return from < pos && pos <= life.End })
 	}
 	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && h.lasted(forest, next, next.Base) })

@@ -38,10 +38,23 @@ func (l *Log) ClockGain(from, to history.Pos) (_ time.Duration, known bool) {
 	return behind + ahead, known
 }
 
+// IdleAfter returns how long a host kept open, with no further event, the run that ends at a position. Zero is unknown.
+func (l *Log) IdleAfter(last history.Pos) time.Duration {
+	if at, found := l.spanThrough(last); found {
+		return l.Spans[at].Idle
+	}
+	return 0
+}
+
+// spanThrough returns the index of the first Span that doesn't end before a position, and whether it ends there.
+func (l *Log) spanThrough(pos history.Pos) (int, bool) {
+	return slices.BinarySearchFunc(l.Spans, pos, func(s source.Span, pos history.Pos) int { return cmp.Compare(s.Last, pos) })
+}
+
 // clockErrors returns how far that clock was behind the nodes' at the run's start, and ahead at its end. Only a Span tells.
 func (l *Log) clockErrors(from, to history.Pos) (behind, ahead time.Duration, known bool) {
 	const unheardOf = 60 * 365 * 24 * time.Hour // and sums of more could overflow
-	at, _ := slices.BinarySearchFunc(l.Spans, to, func(s source.Span, pos history.Pos) int { return cmp.Compare(s.Last, pos) })
+	at, _ := l.spanThrough(to)
 	if at == len(l.Spans) || l.Spans[at].First > from {
 		return 0, 0, false
 	}
