@@ -18,6 +18,7 @@ import (
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/table"
 	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/reducer/kv"
 )
 
 func TestARegistryTellsTwinPastsApart(t *testing.T) {
@@ -429,7 +430,9 @@ func TestAnUnnamedReplicasGapHidesNoEarlierBadLoad(t *testing.T) {
 		named := verdict.Query{Replicas: []string{"a", "b"}}
 		Equal(p.T, "during the cut", p.ask(p.reader, named), "refused")
 		p.bringBack(away)
-		Equal(p.T, "after it", p.ask(p.reader, named), "drift <nil> on b")
+		named.Room, named.Reducer = "r", kv.Reducer{}
+		after := Must(verdict.Bisect(p.soon(), p.reader, named)) // or some replica made it before the room was loaded
+		Equal(p.T, "after it", fmt.Sprintln(after.Reason, after.Suspect.Kind, after.Suspect.ShownAt()), "undecided drift {b 4}\n")
 	})
 }
 

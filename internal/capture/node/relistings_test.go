@@ -45,7 +45,9 @@ func TestAListShowsWhetherAReplicaHadLeftBeforeARepeat(t *testing.T) {
 			if !c.leavesFirst {
 				leave()
 			}
-			Check(Must(home.Log("r", "d", "a", "c", "d")).Restore(counterAt(2, 3)))
+			snapshot := counterAt(2, 3)
+			snapshot.Provenance = Must(repeaters[0].Snapshot(counterAt(2, 3)))
+			Check(Must(home.Log("r", "d", "a", "c", "d")).Restore(snapshot))
 			for _, name := range []string{"a", "c", "d"} {
 				applyFound(Must(home.Log("r", name, "a", "c", "d")), 3, 3)
 			}
