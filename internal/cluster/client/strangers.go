@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
@@ -11,6 +12,9 @@ import (
 
 // A server that no node has heard is on no roll, and only its rows tell of it. So a roll call that everyone has answered
 // still reads the registries, and one that can't be read counts as a silent recorder.
+
+// worthAWait is how lately the nodes must have read a registry for a roll call to give it its full time. A failure may have been another prefix's.
+const worthAWait = 4 * time.Second
 
 // covering returns those of some registries' entries that a roll call for a room must read. A sweeper gives
 // no agreement, so it leaves out those whose rows the nodes have read lately, as they do every two seconds.
@@ -26,8 +30,10 @@ func (c *Client) onlySweeps() bool { return c.wire.View().Config().Role.OnlySwee
 // It fails if a row of the room has a run that no node has.
 func (c *Client) ruleOutStrangers(ctx context.Context, room string, unread []protocol.Enrolled) error {
 	rows := c.rowsWithNoEntry(ctx, room)
-	for _, registry := range registriesOf(c.covering(room, unread)) {
-		more, err := c.readRegistryUnlessDown(ctx, protocol.RegistryQuery{Registry: registry, Room: room, BrieflyIfDown: true})
+	unread = c.covering(room, unread)
+	for _, registry := range registriesOf(unread) {
+		wasReadLately := slices.ContainsFunc(unread, func(e protocol.Enrolled) bool { return e.About.Registry == registry && e.For < worthAWait })
+		more, err := c.readRegistryUnlessDown(ctx, protocol.RegistryQuery{Registry: registry, Room: room, BrieflyIfDown: !wasReadLately})
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
