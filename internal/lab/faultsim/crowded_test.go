@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
 )
 
 // crowdedKinds are for schedules in which records expire, and disks have little room or none.
@@ -13,6 +15,16 @@ var crowdedKinds = []kind{
 }
 
 func TestCrowdedSchedules(t *testing.T) { runSchedules(t, firstCrowded-1+*firstSeed) }
+
+// beginsInsideAGap is run by the test of its open bug, and not with its family.
+const beginsInsideAGap = firstCrowded + 10
+
+func TestOpenBugARunThatBeginsInsideAGapIsSaved(t *testing.T) {
+	OpenBug(t, "run-that-begins-inside-a-gap-is-dropped")
+	if o := runApart(t, beginsInsideAGap); len(o.Violations) > 0 {
+		t.Error(o.Violations)
+	}
+}
 
 // newCrowdedSchedule takes an expiring schedule of another family, of which the first two are late tails and repeats.
 // Its disks are so crowded that nodes gather blocks, and for a time they are full.
