@@ -1,6 +1,6 @@
 # A room was refused while its new home was about to start
 
-Status: fixed for a start within 3 seconds
+**Open** for a node that takes over 3 seconds to start.
 
 **Found by** schedule 283000103 of the fault simulation, in 2 runs of 92.
 
@@ -12,4 +12,6 @@ Status: fixed for a start within 3 seconds
 
 **Test.** `TestAQueryWaitsForANewHomeThatIsAboutToStart` in `internal/capture/node`.
 
-**Residue.** A node that is added and not started is a node that is down. If another fails meanwhile, the rooms of both are refused. Giving it rooms only once it runs would end that, and wasn't built.
+**Residue.** A node that is added and not started is a node that is down. If another fails meanwhile, the rooms of both are refused. Giving it rooms only once it runs would end that, and wasn't built. On paper, `add` could enter it as absent, which the nodes' permit undoes once it runs. But the permit has one absent node, undoes nothing while another is down, and takes seconds, in which the released steps `add`, start, `remove` would be refused for giving up a zone.
+
+**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run TestANodeThatIsAddedAndNotStartedIsNoFault`

@@ -77,6 +77,19 @@ func TestAQueryWaitsForANewHomeThatIsAboutToStart(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsAddedAndNotStartedIsNoFault(t *testing.T) {
+	OpenBug(t, "room-refused-while-its-new-home-starts")
+	withCluster(t, 3, func(r *rig) {
+		room := r.roomOfNewNode()
+		r.record(room, 1, 10, "x")
+		home := r.order(room)[0] // which stays one
+		r.join(membership.Add, false, func(*host) {
+			r.kill(home)
+			r.expect(room, "x1-10 closed")
+		})
+	})
+}
+
 // addAsEarlierReleases doesn't mark the map that adds the second node.
 func addAsEarlierReleases(node cluster.Node) membership.Edit {
 	return func(m *cluster.Map) error {
