@@ -68,7 +68,7 @@ func (r Restore) Merge(other Restore) Restore {
 	case other.Through <= r.notedSince(), other.Through <= r.Confirmed && r.Confirmed < r.Through:
 		r.Earlier = r.Earlier.Cover(other.Lapse)
 	default:
-		r.Lapse = r.Lapse.Cover(other.Lapse)
+		r.Lapse = r.Cover(other.Lapse)
 	}
 	return r
 }
