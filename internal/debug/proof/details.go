@@ -19,6 +19,8 @@ const (
 	mostReadKeys = 12
 	// snapshotReach is how many records from a split's on are searched for a whole state.
 	snapshotReach = 4
+	// mostOpenings is how many logs' first records are searched too, for a state that one opened with.
+	mostOpenings = 8
 )
 
 // Parting is the event after which two own hashes were first seen to differ.
@@ -103,7 +105,13 @@ func (k *Checker) wholeState(hash []byte, mayReplay bool) []byte {
 	if len(hash) == 0 {
 		return nil
 	}
-	for _, at := range slices.Concat(k.At[:], k.Left) {
+	near := slices.Concat(k.At[:], k.Left)
+	if slices.ContainsFunc(k.Left, func(at history.Place) bool { return at.Pos == 1 }) { // a peer that opened alike may give the state
+		for _, log := range k.room.Logs[:min(len(k.room.Logs), mostOpenings)] {
+			near = append(near, history.Place{Replica: log.Replica, Pos: 1})
+		}
+	}
+	for _, at := range near {
 		for ahead := range history.Pos(snapshotReach) {
 			e, _ := ReadIfKept(k.room, history.Place{Replica: at.Replica, Pos: at.Pos + ahead})
 			if e != nil && e.Whole() && len(e.Extra.Snapshot) > 0 && bytes.Equal(ValueFound(e, history.WholeKey), hash) {
