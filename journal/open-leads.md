@@ -73,7 +73,7 @@ None of these was traced.
 - Bounded exports don't record overdue holes.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
-- Of 240 random Node rooms with rejections and a fault, 31 got `agree`. In the two that were read, only one replica had seen the faulty event.
+- Of 240 random Node rooms with rejections and a fault, 31 got `agree`. In the two that were read, only one replica had seen the faulty event, so that answer was right. In 240 more, where all replicas end with all events, none did so wrongly.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
 
 ## From the testers of the later fixes

@@ -10,6 +10,6 @@
 
 **Test.** "a null member is a gap only if the event comes out otherwise without it", which failed without the fix.
 
-**Cost.** One more run for such an event. A reducer that tells `null` from absent gets gaps. One that never ends without its nulls stalls the server for 0.5 s, once for the process, and Immer then no longer freezes its results there.
+**Cost.** One more run for such an event. A reducer that tells `null` from absent gets gaps. One that never ends without its nulls stalls the server for 0.5 s, until that has happened three times in a row. By reading, Immer then no longer freezes its results in that process.
 
 **Not chosen.** A value of its own for `null` would make such rooms agree, but changes the state's hash: each would drift at the upgrade. A gap for every null member would end the verdicts of reducers that follow the manual.

@@ -95,8 +95,9 @@ function orGap(tracked: TrackedState<unknown>, step: () => void): void {
 /** How long a reducer may take without a collection's null members. */
 const patienceMs = 500;
 
-/** Those that took longer. They aren't tried so again. */
-const needNulls = new WeakSet<AnyReducer>();
+/** How often in a row each has taken longer. Once may be a pause of the process, but after a few times it isn't tried so again. */
+const timeouts = new WeakMap<AnyReducer, number>();
+const maxTimeouts = 3;
 
 /** Lists an event's keys. The view has the earlier tree meanwhile. */
 class Listing {
@@ -158,8 +159,9 @@ class Listing {
     tracked.metNulls = true;
     const payload = toJSON(this.action);
     const replay = new ImmutableReplay(layout, reducer, JSON.parse(payload), JSON.parse(tracked.before()) as Branch, tracked.disguised.form);
-    const ended = needNulls.has(reducer) ? undefined : within(patienceMs, () => replay.run());
-    if (!ended) needNulls.add(reducer);
+    const earlier = timeouts.get(reducer) ?? 0;
+    const ended = earlier < maxTimeouts ? within(patienceMs, () => replay.run()) : undefined;
+    timeouts.set(reducer, ended ? 0 : earlier + 1);
     const after = new Map(tracked.keys().map((key) => [key, toJSON(layout.get(next, key))]));
     if (replay.endAlike({ after, thrown }, ended?.result)) return;
     throw new Error(`the event can't be replayed without the null members of ${JSON.stringify(`${part.name}*`)}, which a record has as absent: delete them, or use false`);
