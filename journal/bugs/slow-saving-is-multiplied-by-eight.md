@@ -6,7 +6,7 @@
 
 **Cause.** After 15 s of slow saving a recorder sends each backlog in slices, and a round waits for the one before. A slice was 2 s or an eighth of the wait. So a round that took longer moved less than had come meanwhile, until the wait was eight rounds.
 
-**Fix.** Unless the nodes say that they are saturated, a slice is at least one and a half times what the slowest run has lately taken. The same load now waits 5 to 8 s.
+**Fix.** Unless the nodes say that they are saturated, a slice is at least a fifth longer than the slowest runs have lately taken, twice in a row. The first version went by one slow run, so a single outage ended the slicing of a real overload. The same load now waits 5 to 7 s.
 
 **Cost.** An overload that no node reports as saturation is sent in larger slices, whose replicas share fewer events.
 

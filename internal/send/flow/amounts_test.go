@@ -60,18 +60,18 @@ func TestHowMuchOfABacklogGoes(t *testing.T) {
 		{"all of a small one", all(), 6000, 75 * ms, 6000},
 		{"all of an outage's", saved(time.Minute), 6000, time.Minute, 6000},
 		{"all of a fresh one in an overload", overload, 6000, 400 * ms, 6000},
-		{"a round and a half of an older one", overload, 6000, 6 * second, 3000},
+		{"1.5 s of an older one", overload, 6000, 6 * second, 1500},
 		{"an eighth of a very old one", overload, 80_000, 80 * second, 10_000},
-		{"a short break doesn't end the overload", all(overload, saved(ms), pass(2*second)), 6000, 6 * second, 3000},
+		{"a short break doesn't end the overload", all(overload, saved(ms), pass(2*second)), 6000, 6 * second, 1500},
 		{"a longer one does", all(overload, saved(ms), pass(3*second)), 6000, 6 * second, 6000},
 		{"750 ms if it is level with the other recorders'", all(overload, heard(1, 6*second)), 6000, 6 * second, 750},
 		{"more if it is behind them", all(overload, heard(1, 4500*ms)), 6000, 6 * second, 1500},
 		{"less if it is ahead", all(overload, heard(1, 20*second)), 6000, 6 * second, 400},
-		{"old word of them is forgotten", all(overload, heard(1, 20*second), pass(10*second), heard(1, 0)), 6000, 6 * second, 3000},
+		{"old word of them is forgotten", all(overload, heard(1, 20*second), pass(10*second), heard(1, 0)), 6000, 6 * second, 1500},
 		{"a log that gathers much in a round gets a stream", all(), 256 << 10, 75 * ms, stream},
 		{"not one that has only waited long", all(), 1 << 20, 3 * second, 1 << 20},
 		{"unless its backlog is huge", all(), 2 << 20, 6 * second, stream},
-		{"in an overload its slice must be", overload, 2 << 20, 6 * second, 1 << 20},
+		{"in an overload its slice must be", overload, 2 << 20, 6 * second, 512 << 10},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			r := play(c.past)

@@ -74,7 +74,7 @@ func (f *Flow) slice(b Backlog, now time.Time) uint64 {
 	case !f.strain.overloaded(now):
 		return b.Bytes
 	}
-	length := max(2*usualSlice, min(waited/4, 2*time.Second), waited/8, f.strain.longest*3/2)
+	length := max(2*usualSlice, min(waited/4, 2*time.Second), waited/8, f.strain.round()*6/5)
 	if saturated := now.Sub(f.usualWaitAt) < protocol.MaxLag; saturated {
 		length = min(max(usualSlice+(waited-f.usualWait)/2, leastSlice), max(4*usualSlice, waited/8))
 	}
