@@ -10,6 +10,6 @@
 
 **Fix:** A check's or a restore's state is worked out through its lineage, and an opening's is sought among the peers' first records. For a `Date` nothing was tried: the writer's state is in no record, so the package would have to record the paths that the event wrote.
 
-**Test:** `TestADriftOfAWholeStateHasPathsThoughItsRecordHasNoSnapshot` in `internal/cli`. No test shows the `Date`.
+**Test:** `TestADriftOfAWholeStateHasPathsThoughItsRecordHasNoSnapshot` in `internal/cli`. For the `Date`, one in `integrations/yjs/test/verdicts.test.ts` is expected to fail.
 
 **Cost:** Up to 32 more records read, for a drift at a log's opening.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -54,6 +55,7 @@ func (q question) judgeComparison() (kind, why string) {
 }
 
 // judgeRebuilt is for such a room too. The state is that of a replay, but for a duplicate, which is applied once.
+// A silent log may go on past what is saved, so it has no known state.
 func (q question) judgeRebuilt() (kind, why string) {
 	r, model := q.room, q.replica
 	hasGap := r.Gap != nil && r.Gap.Replica == q.replica && r.shown(q.Began)
@@ -67,10 +69,14 @@ func (q question) judgeRebuilt() (kind, why string) {
 	log := r.log(model)
 	want := log.lines[log.sent.by(q.Began)].Replay
 	why = fmt.Sprintf("exit %d with the state %s, not %s: %s", q.Exit, q.State, want, q.Stderr)
+	mayGoOn := r.Writer == silent
+	tail := fmt.Sprintf("replica %q lacks positions from %d on (unflushed)", q.replica, r.log(q.replica).saved.by(q.Began)+1)
 	switch {
-	case hasGap && q.Exit != 3:
+	case (hasGap || mayGoOn) && q.Exit != 3:
 		return partial, why
-	case hasGap, q.Exit == 0 && q.State == want:
+	case mayGoOn && !hasGap && !strings.Contains(q.Stderr, tail):
+		return falseRange, why
+	case hasGap, mayGoOn, q.Exit == 0 && q.State == want:
 		return "", ""
 	case q.Exit == 3:
 		return needless, why

@@ -165,6 +165,16 @@ test("a value that others get in another form names its writer's event", async (
   assert.deepEqual([brief(report), report.culprit?.id], ["split misapplied a", "a:2"]);
 });
 
+test("a report gives the path of a value that others get in another form", openBug("yjs-reports-give-no-paths"), async () => {
+  const report = await verdictOn("date-path", (recorder) => {
+    const members = join(recorder, "date-path", [1, 2]);
+    const [a] = members as [Member];
+    a.doc.getMap("map").set("task", { due: new Date(0) });
+    settle(members);
+  });
+  assert.deepEqual(report.culprit?.evidence?.differences?.map(({ path }) => path), ["map.task.due"]);
+});
+
 test("an object changed in place after the last event shows when the document is destroyed", async () => {
   const [verdict] = await verdictOnPair("in-place", (a, b) => {
     const shape = { points: [1] };

@@ -124,3 +124,12 @@ func TestADiffNamesOnlyTheItemThatAListLacks(t *testing.T) {
 		startServe(t, "--local", folder, "--mask-values="+masks).get("api/v1/diff?room=r&replica=a&replica=b", http.StatusOK, regexp.QuoteMeta(`"paths":["cards[0] (only in one)"]`))
 	}
 }
+
+func TestOpenBugMaskingHidesNamesThatAreAMapsKeys(t *testing.T) {
+	OpenBug(t, "masking-shows-names-that-are-a-maps-keys")
+	line := func(replica, seat string) string {
+		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"restore":{"cut":{},"state":{"seats":{"alice_smith":%q}}}}`+"\n", replica, seat)
+	}
+	s := startServe(t, "--local", recorded(t, line("a", "1A")+line("b", "9Z")), "--mask-values")
+	Equal(t, "the name shows", strings.Contains(s.get("api/v1/diff?room=r&replica=a&replica=b", http.StatusOK, "seats"), "alice_smith"), false)
+}
