@@ -1,21 +1,19 @@
 # Expired rooms stay in the index (open)
 
-**Found by** a model tester's soak, with a retention of 60 s and 15,000 short rooms.
+Status: fixed in part. A room shrinks to a stub, which has no end.
 
-**How it shows.** The blocks stay flat, but a node's index grows by 1.3 KB a room.
+**Found by** a model tester's soak, with a retention of 60 s and 15,000 short rooms. A model tester of full disks then showed that it stops capture.
 
-**Cause.** Each log keeps its last run's claim and a floor, so that a later run can go on from its position, cut and state hash. Nothing says that none will come.
+**How it showed.** The blocks stayed flat, but a node's index grew by 1.3 KB a room. Refills, patrols and `verify` went by all rooms ever seen.
 
-**Why it is open.** To drop a closed room a retention after its last record has gone takes little code, and no new format, since a claim says when its run closed. But by reading, each of these would then give a wrong answer or a lasting refusal:
+**Cause.** Each log kept the runs of its last retention and their floors, since only a later opening declared runs spent. [The marks](marks-of-expired-rooms-stay-for-good.md) stayed too.
 
-| A room that loads again | What it would meet |
-| --- | --- |
-| With a snapshot whose `from` names a position | Its log starts at 1 again, and in time has that position, with another state. |
-| With a snapshot's provenance, or a row in a registry | The run that it names is unknown, and so suspected of being missing. Today it has expired. |
-| With positions from its host | All before them is a gap. |
-| With no restore | Its hashes start from the empty state. |
-| While one home is down, and still has the old runs | Those come back as unheard ones, and move the new run. |
+**Fix.** Once all its nodes have expired a room, each log's last run declares the earlier ones spent, and the room becomes a [stub](../stubs.md). Patrols and `verify` pass over stubs, and a refill copies them five times as fast.
 
-So readers must first learn that a run may have been forgotten, and a log must not use a position twice. Neither was built. The second needs a new stored fact, such as a least position for all logs that open after some time, which level 3 has no place for. And spares keep every claim too, so with five nodes or more a room stays on five. A run that never closed [stays for a like reason](reopening-a-log-often-lags-for-minutes.md).
+**Test.** `stubs_test.go` in `internal/capture/node` and in `internal/capture/store`, and `TestStubSchedules` in `internal/lab/faultsim`.
 
-**Test.** `TestOpenBugAnExpiredRoomStaysInTheIndex` in `internal/capture/node`, expected to fail.
+**Cost.** Level 4. Each node goes over its rooms in use once a period, and asks the other candidates about each expired one. Loading a room that has no usual key takes one more lookup.
+
+**What is open.** A stub takes 80 to 94 bytes a log for good, which is about 200 GB a year on each of twelve nodes at 100 new rooms a second. A refill still grows with the stubs, by 2 s for 20,000. An end was [built and left out](../stubs.md#why-stubs-dont-end), since healthy rooms were then refused when they loaded again.
+
+**Expected to fail.** `TestOpenBugAnExpiredRoomStaysInTheIndex` in `internal/capture/node`.
