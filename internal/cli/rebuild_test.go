@@ -61,6 +61,7 @@ func TestRebuild(t *testing.T) {
 		"one at --since":                  {"a: x1-6 \n b: from=a:6! x7-9", "--since b:1", nine},
 		"one before it":                   {"a: x1-6 \n b: from=a:6! x7-9", "--since b:2", `0 "count":16}`},
 		"an expired source":               {"a: x1-3 x4! expire=4 \n b: from=a:4 x5! x6-9", "", `3 ran before retention begins too`},
+		"one that expired before its end": {"a: x1-3 x4! x5-6 expire=6 \n b: from=a:4 x5! x6-9", "", `3 ran before retention begins too`},
 		"one from before --since":         {"a: x1-4 expire=4 \n b: at=50 from=a:4 x5! x6-9", "--since T20", nine},
 		"a peer's wrong outcome":          {"a: x1-2 x3! x4-9 \n b: x1-2 x3! x4-9 expire=4", "", `3 wrong outcome at position 3 of replica "a"`},
 		"a peer's other state":            {"a: x1-9 \n b: x1-2 x3! x4-9 expire=4", "", `3 "a" had another with the same events`},

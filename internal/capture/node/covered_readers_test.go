@@ -122,7 +122,11 @@ func TestCompareRefusesOnlyTheRoomsOfASilentRegisteredServer(t *testing.T) {
 	withProduct(t, func(p *product) {
 		home := p.host("home")
 		addOne(Must(home.Log("other", "a")), 1, 1)
-		p.hideSplit(home, p.host("away"))
+		p.members = nil
+		away, snapshot := p.host("away"), p.load(home, "a", firstStored).unload()
+		p.flush(home)
+		p.cut("away", "*")
+		p.load(away, "b", snapshot).apply(2, 100)
 		time.Sleep(15 * time.Second)
 		Equal(p.T, "compare", p.compared(compare.Query{}), "reproduced, refused unflushed")
 	})
