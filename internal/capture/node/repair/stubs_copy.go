@@ -32,7 +32,7 @@ func (s *server) addStub(reply *protocol.InventoryReply, room string) (size int6
 	stub, isStub, err := s.store.Stub(room)
 	if err != nil || !isStub {
 		return 0, false, err
-	} else if len(stub.Floors) == 0 { // it is a spare's, unless the room has never had a record
+	} else if len(stub.Floors) == 0 { // it was made on a spare
 		return 0, !s.view.Map().IsHome(cluster.PartitionOf(room), s.view.Config().Name), nil
 	}
 	if isMarked, err := hasMarks(s.store, room); isMarked {
