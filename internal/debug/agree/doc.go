@@ -7,6 +7,9 @@
 //	newcomers.go     Or has it only just joined?
 //	abandoned.go     Was each state that a resync replaced compared too?
 //	checks.go        Does a last check show a change that no match holds yet? stored.go excuses a stored state.
+//	unreplayed.go    Does a peer vouch for each event of a whole state that no snapshot precedes?
+//	untraced.go      Might another source of a snapshot have a split behind it?
+//	repeats.go       Had each replica that didn't make a repeat left by then?
 //	whole_*.go       Were whole states brought to the same events? snapshots.go asks that of one with no hash.
 //
 // It sets no outcome: it returns the doubt that is left. Package silence has those about records that no node has:

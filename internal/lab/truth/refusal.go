@@ -41,7 +41,8 @@ func (h *hearing) mayRefuse() bool {
 	case source.Earlier:
 		return h.mayHaveDifferedBefore() || h.startIsUnknown() || h.mayEndInAHashlessMerge()
 	case source.Undecided:
-		return h.sourceIsAGuess() || h.suspectMayBeShared() || h.snapshotShowsADriftThatAllTook() || h.crossedEndsMayBeLostToReplay() || h.hasATwin(h.report.Suspect)
+		return h.sourceIsAGuess() || h.suspectMayBeShared() || h.snapshotShowsADriftThatAllTook() || h.crossedEndsMayBeLostToReplay() ||
+			h.hasATwin(h.report.Suspect) || h.firstEventsMayHideAFault()
 	case source.Disjoint:
 		bounded := !h.Since.IsZero() || !h.Until.IsZero()
 		return bounded || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
@@ -72,6 +73,27 @@ func (h *hearing) crossedEndsMayBeLostToReplay() bool {
 		return false
 	}
 	return h.anyPair(func(p *pair) bool { return crosses(p.sides[0], p.sides[1]) || crosses(p.sides[1], p.sides[0]) })
+}
+
+// firstEventsMayHideAFault reports whether no split is in view, and a late log of a whole state has an event before its first snapshot
+// that a peer applied to another state. Nothing says what its hash stands for, so a fault that a later write hid leaves the same records.
+func (h *hearing) firstEventsMayHideAFault() bool {
+	if h.room.Whole == 0 || !h.Late || h.report.Suspect != nil || len(h.visible()) > 0 {
+		return false
+	}
+	unvouched := func(l, peer *lineage) bool {
+		for _, s := range h.sinceCapture(l) {
+			if !isEvent(s.Moment) {
+				continue
+			} else if s.Record.Extra.Snapshot != nil {
+				return false
+			} else if theirs := peer.record(s.event); theirs != nil && !sameInputs(s.Record, theirs) {
+				return true
+			}
+		}
+		return false
+	}
+	return h.anyPair(func(p *pair) bool { return unvouched(p.sides[0], p.sides[1]) || unvouched(p.sides[1], p.sides[0]) })
 }
 
 // snapshotShowsADriftThatAllTook reports whether a restore is the first record to show a real drift, and no split is in view.
