@@ -38,7 +38,7 @@ func (s standingStill) Head(ctx context.Context, room string) (source.Head, erro
 	head, err := s.withRoll.Head(ctx, room)
 	for i, l := range head.Logs {
 		if head.Logs[i].Tail = source.Silent; l.Replica != s.dead {
-			head.Logs[i].Tail, head.Logs[i].Running, head.Logs[i].Idle = source.Live, true, time.Minute
+			head.Logs[i].Tail, head.Logs[i].Running, head.Logs[i].Given = source.Live, true, time.Now() // by a check
 		}
 	}
 	return head, err

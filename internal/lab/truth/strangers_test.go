@@ -39,7 +39,7 @@ func (f fleet) Head(ctx context.Context, room string) (source.Head, error) {
 			l.Unproved = l.Restores
 		}
 		if slices.Contains(f.running, l.Replica) {
-			l.Tail, l.Running = source.Live, true
+			l.Tail, l.Running, l.Given = source.Live, true, time.Now() // its host checks when a reader asks
 		}
 	}
 	return head, err
