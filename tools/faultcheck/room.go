@@ -143,6 +143,8 @@ func generate(name, plant, writer string, rounds int, random *rand.Rand) *room {
 			ops[victim] = register("set", victim)
 		case round == r.planted:
 			ops[victim] = op{Op: "add", Key: "planted", N: 1}
+		case round == r.planted+1 && plant == skipped: // the logs have no opening restore, so only a value shows that the event didn't precede them
+			ops = slices.Repeat([]op{{Op: "add", Key: "planted", N: 1}}, n)
 		}
 		var lines []line
 		for _, name := range r.replicas {
