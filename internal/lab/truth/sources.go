@@ -59,7 +59,8 @@ func (h *hearing) mayFollow(restore *sim.Moment, c *report.Culprit) bool {
 			}
 			shown := h.room.At(history.Place{Replica: replica, Pos: pos})
 			soundSince := c.Replica == replica && c.Between != nil && c.Between[0] > h.lastLoad(shown)
-			if descends(shown, restore) && !soundSince {
+			mayBringItIn := !h.Until.IsZero() && len(h.Replicas) > 0 && !slices.Contains(h.Replicas, replica) // as a named replica's past
+			if descends(shown, restore) && !soundSince || mayBringItIn {
 				return true
 			}
 		}
