@@ -29,7 +29,9 @@ package cluster
 //     home. A sweeper may read a node's new blocks as a stream. A pack may hold short records, and a reply list those as unfounded.
 //     A node may store blocks of them, also in merged files, and a floor may keep values for them. Nodes keep expectations, in
 //     their index.
-//   - Level 4. See docs/formats.md.
+//   - Level 4. A node may keep a stub in place of an expired room's runs. A claim may say that an earlier run was refused as expired.
+//     The roll has an entry for each registry and prefix, and nodes pass on a recorder that too few have heard. The map may have a
+//     `drained` node.
 type Level uint8
 
 // TopLevel is the highest level that this program knows. A new cluster starts at it.

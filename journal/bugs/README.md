@@ -4,52 +4,66 @@
 
 ## Open
 
+- [If every copy of a short record is lost, later ones go with it (open)](a-lost-short-record-takes-later-ones.md)
 - [After an outage of all nodes, new records wait over 10 s behind the backlog](acks-lag-after-an-outage.md)
+- [`bisect` agreed after a replica had moved to a server that was cut off](agree-over-unheard-move.md)
+- [`agree` passes over an event that can't be replayed (open in part)](agree-passes-over-an-event-that-cannot-be-replayed.md)
 - [A room that has not been swept takes a full scan](an-unswept-room-takes-a-full-scan.md)
+- [A busy room that is shed can't be asked about (open)](busy-room-that-is-shed-cannot-be-asked-about.md)
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
+- [A shared Yjs client id is called a drift if the clashing text is deleted (open)](deleted-clash-of-a-client-id-is-called-a-drift.md)
 - [A dispute behind a dispute is only suspected (open)](dispute-behind-a-dispute-is-only-suspected.md)
-- [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
+- [`expect` leaves no line in the access log (open)](expect-leaves-no-line-in-the-access-log.md)
+- [`expect` takes a listed path, and matches nothing (open)](expect-takes-a-listed-path-and-matches-nothing.md)
+- [Expired records that went with no floor are refused as `chain` (open)](expired-records-with-no-floor-read-as-chain.md)
+- [A repeat of an expired record is passed in silence, if later ones are the same (open)](expired-repeat-is-passed-in-silence.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
-- [Expiry falls behind a short retention (open)](expiry-falls-behind-a-short-retention.md)
+- [A full spool fails every registered load (open)](full-spool-fails-every-registered-load.md)
+- [A gap after `--until` may hide a rollback into the range](gap-after-until-may-hide-a-rollback.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
-- [A joiner's rebuilt snapshot convicts an old event (open)](joiners-rebuilt-snapshot-convicts-an-old-event.md)
-- [A killed `record` costs its rooms the registry (open)](killed-record-costs-its-rooms-the-registry.md)
-- [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
+- [A hanging reducer delays the stream's other rooms (open)](hanging-reducer-delays-the-streams-other-rooms.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
 - [A longer retention revives an expired seal](longer-retention-revives-an-expired-seal.md)
-- [A lost zone can't be replaced after a power cut](lost-zone-cannot-be-replaced-after-a-power-cut.md)
+- [A longer retention that overflows the disks isn't refused (open)](longer-retention-that-overflows-is-not-refused.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
-- [A named pair gets a later culprit beside a lost run (open)](named-pair-gets-a-later-culprit-beside-a-lost-run.md)
+- [`--mask-values` shows users' names that are a map's keys (open)](masking-shows-names-that-are-a-maps-keys.md)
 - [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
+- [A node that restarts in an overload doesn't vote for minutes (open)](node-that-restarts-in-an-overload-never-votes.md)
+- [Nodes can't be added in an overload (open)](nodes-cannot-be-added-in-an-overload.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
+- [A suspect that pages is listed only as expected (open)](paged-suspect-is-listed-only-as-expected.md)
 - [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
+- [A recorder keeps a table of keys for every open log (open)](recorder-keeps-a-map-of-keys-for-every-open-log.md)
+- [A reducer that changes and keeps its name inherits the marks](reducer-that-keeps-its-name-inherits-the-marks.md)
+- [A registry on files that are put back keeps its generation (open)](registry-on-files-that-are-put-back-keeps-its-generation.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
+- [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
+- [A late run that begins inside a gap is dropped (open)](run-that-begins-inside-a-gap-is-dropped.md)
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
-- [Watching for a class's members makes `shift` slow](spied-list-makes-replay-quadratic.md)
-- [A short block that was spoilt in memory counts as a copy (open)](spoilt-short-block-counts-as-a-copy.md)
 - [A stretch that outlasts retention is swept again at each expiry](stretch-that-outlasts-retention-is-swept-again.md)
+- [A suspect's group matches nothing (open)](suspects-group-matches-nothing.md)
+- [A sweeper dies under a limit on its data (open)](sweeper-dies-under-a-data-limit.md)
+- [A sweeper outgrows its memory on large values (open)](sweeper-outgrows-its-memory-on-large-values.md)
+- [An unheard run is refused as `earlier`, with no range (open)](unheard-run-is-refused-as-earlier-with-no-range.md)
+- [Acknowledgements that nobody reads keep every closed log (open)](unread-acknowledgements-keep-every-closed-log.md)
 - [An `--until` inside a partition replays all of it](until-inside-a-partition-replays-it-all.md)
-- [A Date that is never read gets an order split refused](unused-date-refuses-an-order-split.md)
 - [Visits fall behind in a long day (open)](visits-fall-behind-in-a-long-day.md)
+- [A whole double differs from itself with a point (open)](whole-double-differs-from-itself-with-a-point.md)
+- [For three Yjs faults, a report had only hashes (partly open)](yjs-reports-give-no-paths.md)
 
 ## Limits
 
-- [`agree` over a cut-off move with no close](agree-over-a-cut-off-move-with-no-close.md)
-- [First folders begin a second cluster within a day of `init`](first-folders-begin-anew-within-a-day.md)
 - [In an upgrade from the first release, a log that was being opened gets a false gap](first-release-opening-in-flight-leaves-a-gap.md)
 - [A healthy room is refused while its late log is behind](healthy-room-behind-a-late-restore-is-refused-as-earlier.md)
 - [A killed Go recorder of the first release leaves its logs unclosed, though its spool is sent](killed-recorder-of-the-first-release-leaves-a-gap.md)
-- [A machine's memory that missed a life proves a rolled-back disk](memory-that-missed-a-life-proves-a-rolled-back-disk.md)
-- [A late log that begins at `"pos":1` convicts a healthy replica](numbered-late-log-convicts-a-healthy-replica.md)
-- [A peer that missed a life proves a rolled-back disk](peer-that-missed-a-life-proves-a-rolled-back-disk.md)
 - [A recorder that ends while all nodes are down gets every closed room refused](recorder-that-ends-in-an-outage-refuses-every-closed-room.md)
 - [A resent record's `captured` time changes](resent-record-changes-its-captured-time.md)
 - [A cluster that is upgraded on completely full disks can't change its map](upgraded-full-disks-refuse-revoke-and-retention.md)
@@ -92,7 +106,7 @@
 - [An added node was taken for silent at once](added-node-is-taken-for-silent-at-once.md)
 - [An added zone made a gap of one zone's loss](added-zone-makes-one-zones-loss-a-gap.md)
 - [`bisect` agreed over a drift, though the recorder could read the state](agree-asks-no-check-of-a-host-that-can-give-one.md)
-- [`bisect` agreed after a replica had moved to a server that was cut off](agree-over-unheard-move.md)
+- [`agree` over a cut-off move with no close](agree-over-a-cut-off-move-with-no-close.md)
 - [Agree though peers hold the replicas later events](agree-though-peers-hold-the-replicas-later-events.md)
 - [`bisect` agreed on a closed room that was loaded again on paused servers](agree-when-no-replica-is-behind-after-a-move-to-a-cut-off-server.md)
 - [After a crash, a later alert's command was refused](alert-after-a-crash-is-refused.md)
@@ -102,6 +116,11 @@
 - [A closed connection passes for a node's stop](closed-connection-passes-for-a-nodes-stop.md)
 - [Logs that closed during an outage kept their host's memory](closed-logs-bloat-the-host-during-an-outage.md)
 - [A closed room that had shrunk is refused](closed-room-that-had-shrunk-is-refused.md)
+- [`compare` left out rooms whose openings waited in a spool](compare-leaves-out-rooms-that-are-shed.md)
+- [`compare` passed a room whose records a restore of all nodes had lost](compare-passes-a-room-that-a-restore-cut-short.md)
+- [`compare` passed a silent log that had no saved record](compare-passes-a-silent-log-with-no-record.md)
+- [`compare` passed a room that a cut-off server had loaded](compare-passes-over-a-registered-run.md)
+- [After a seal, `compare --since` passed over the lost records](compare-since-passes-over-a-seal.md)
 - [After all nodes' folders were copied, `bisect` agreed over a cut-off recorder's split](copying-all-nodes-folders-drops-the-roll-and-bisect-agrees.md)
 - [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A crashed server's recorder has no name](crashed-servers-recorder-has-no-name.md)
@@ -110,12 +129,15 @@
 - [With one dead disk, `show`, `diff`, `replay` and `cat` refused every live room](dead-disk-refuses-show-diff-and-replay.md)
 - [A dead recorder got a plain drift refused](dead-recorder-refuses-a-plain-drift.md)
 - [A dead third replica refuses a named pair](dead-third-replica-refuses-a-named-pair.md)
+- [A denied load refused another tenant's room](denied-load-refuses-another-tenants-room.md)
 - [A departed replica's list of members kept a sound room refused](departed-replicas-members-list-refuses-for-good.md)
+- [`diff` and `state` answered from old records of a shed or silent log](diff-and-state-answer-from-old-records.md)
 - [`diff` and `state` read across an unheard run](diff-reads-across-an-unheard-run.md)
 - [`diff`, `state`, `cat` and `show` answered from partial data after a move to a paused server](diff-state-cat-and-show-answer-over-a-move-to-a-cut-off-server.md)
 - [`admin drain` deleted the last sound copy](drain-drops-the-last-real-copy.md)
 - [A drain expired a late tail long before its time](drain-expires-a-late-tail.md)
 - [In a cluster of three, a drain never ended while rooms were opened again](drain-never-ends-while-rooms-are-reopened.md)
+- [A drained node that was off held up a refill](drained-node-that-is-off-holds-up-a-refill.md)
 - [A dropped erasure counted for the next](dropped-erasure-counts-for-the-next.md)
 - [An emptied, drained node and one removal made a gap](emptied-drained-node-and-one-removal-make-a-gap.md)
 - [An emptied, drained node made one disk's loss a gap](emptied-drained-node-makes-one-disk-loss-a-gap.md)
@@ -142,12 +164,15 @@
 - [Records that expired beside a hole were reported as damage](expiry-on-a-spare-leaves-false-damage.md)
 - [Expiry turned sound short runs into lasting damage](expiry-turns-sound-short-runs-into-lasting-damage.md)
 - [An export dropped its whole copy in a short outage](export-drops-its-whole-copy-in-a-short-outage.md)
+- [An export agreed over a split that a restore of all nodes had lost](export-forgets-a-restore.md)
 - [An export refused for lack of its runs' times](export-lacks-the-times-of-its-runs.md)
 - [An export over a slow link stalls, or is refused](export-over-a-slow-link-is-refused.md)
+- [A file from `export --since` refused a quiet room's skip for good](export-since-refuses-a-quiet-skip.md)
 - [`bisect` agreed after a killed server's replica had failed over to one that was cut off](failover-to-a-cut-off-server-agrees.md)
 - [A fast clock on a sealed server turned its records into `chain`](fast-clock-on-a-sealed-server-breaks-the-chain.md)
 - [A first folder answered and acknowledged alone](first-folder-answers-and-acknowledges-alone.md)
 - [A node's first folder voted from an empty disk](first-folder-of-grown-cluster-votes-empty.md)
+- [First folders began a second cluster within a day of `init`](first-folders-begin-anew-within-a-day.md)
 - [A first session on a cut-off server gets `agree`](first-session-on-a-cut-off-server-gets-agree.md)
 - [A node started on another node's data](foreign-data-folder-accepted.md)
 - [A node on another cluster's old data told its sound peers that their disks were old](foreign-old-data-stops-the-healthy-nodes.md)
@@ -156,6 +181,7 @@
 - [One full disk kept an emptied node from ever being ready, and so from being removed itself](full-disk-keeps-an-emptied-node-from-ready.md)
 - [A node that restarted after a full disk brought back a recorder that had closed](full-node-brings-back-a-recorder-that-closed.md)
 - [A full node listed closed logs as silent](full-node-lists-closed-logs-as-silent.md)
+- [A gap wasn't filled while the registry was down](gap-is-not-filled-while-the-registry-is-down.md)
 - [What a restore had lost turned `unavailable` once its run began to expire](gap-of-a-restore-turns-unavailable-as-expiry-begins.md)
 - [Giving up two nodes left no gap](giving-up-two-nodes-leaves-no-gap.md)
 - [The guess at a kill still convicted on a page](guess-of-a-kill-still-convicts-on-a-page.md)
@@ -170,9 +196,11 @@
 - [Issuing a credential during a zone's outage stopped every room](issue-during-zone-outage-stops-every-room.md)
 - [A joiner refused a room that was born after a restore of all nodes](joiner-refuses-a-room-born-after-a-restore.md)
 - [A question's kept block stood in for a corrected checkpoint](kept-block-stands-in-for-a-corrected-floor.md)
+- [A killed `record` cost its rooms the registry](killed-record-costs-its-rooms-the-registry.md)
 - [`bisect` agreed over a killed recorder's spool, though it had said that it was behind there](killed-recorder-that-was-behind-is-not-waited-for.md)
 - [Killed recorders unsent run gets agree](killed-recorders-unsent-run-gets-agree.md)
 - [A killed replica stayed in use, so its split never healed](killed-replica-stays-in-use.md)
+- [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
 - [A last edit before a close refuses a healthy room](last-edit-before-a-close-refuses-a-healthy-room.md)
 - [A late close passed an unheard run's events for echoes](late-close-passes-twenty-events-for-echoes.md)
 - [A late `end` line hid a live writer](late-end-line-hides-live-writer.md)
@@ -183,6 +211,7 @@
 - [A late tail had a merged block copied once for each run in it](late-tail-copies-a-merged-block-for-each-run.md)
 - [On a full disk, a late tail expired before its time](late-tail-expires-early-on-a-full-disk.md)
 - [A late tail expired with the records after it](late-tail-expires-with-the-records-after-it.md)
+- [A late run in the middle of a question crashed `bisect`](late-tail-in-the-middle-of-a-question-crashes-bisect.md)
 - [A late tail that wasn't in a block yet expired at once](late-tail-not-yet-in-a-block-expires-at-once.md)
 - [An earlier server's late tail ends the doubt about a later torn line](late-tail-settles-a-doubt-about-a-later-record.md)
 - [After a late tail, a healthy room was refused once retention reached the moved run](late-tail-then-expiry-refuses-for-good.md)
@@ -192,7 +221,9 @@
 - [A record in the oldest run expired the whole log](live-oldest-run-expires-the-whole-log.md)
 - [A live pair agreed while the source of a resync was unsent](live-pair-agrees-while-a-resyncs-source-is-unsent.md)
 - [A live run was declared spent, and its later records vanished](live-run-is-declared-spent-and-its-records-vanish.md)
+- [A replica that the stream's node hadn't heard of was never compared](log-that-the-streams-node-lacks-is-not-swept.md)
 - [A log whose seal was undone was not listed when its server died](log-with-an-undone-seal-is-never-listed-silent.md)
+- [Records that only one node took expired, and were then acknowledged](lone-copies-expire-and-are-acknowledged.md)
 - [A reply that was too long stopped a drain, silently](long-head-reply-stops-a-drain.md)
 - [Long read errors in a drain lost records](long-read-errors-in-a-drain-lose-records.md)
 - [A loss beside a removal left no gap](loss-beside-a-removal-leaves-no-gap.md)
@@ -200,10 +231,12 @@
 - [A lost owner file made a node's data foreign](lost-owner-file-makes-a-nodes-data-foreign.md)
 - [Thousands of replicas of one room stalled other rooms](many-replicas-in-one-room-stall-other-rooms.md)
 - [A room agreed over a member's missing run once its peers closed](members-trace-ends-when-the-peers-close.md)
+- [A machine's memory that missed a life proved a rolled-back disk](memory-that-missed-a-life-proves-a-rolled-back-disk.md)
 - [A healthy replica that passed through a cut-off server was named for `skipped`](move-through-a-cut-off-server-is-called-skipped.md)
 - [A run that took itself for the first was refused once its restore expired](moved-run-refused-after-expiry.md)
 - [A muster passes over the one node that still waits](muster-passes-over-a-node-that-still-waits.md)
 - [A named pair got a later culprit beside a cut-off server](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md)
+- [A named pair gets a later culprit beside a lost run](named-pair-gets-a-later-culprit-beside-a-lost-run.md)
 - [A recorder that started on the same machine took a paused one off the roll](neighbour-on-the-spool-folder-excuses-a-paused-recorder.md)
 - [A new server's row was read too late](new-servers-row-is-read-too-late.md)
 - [Newcomer on a cut off server gets agree](newcomer-on-a-cut-off-server-gets-agree.md)
@@ -211,6 +244,7 @@
 - [A restart made the nodes forget a recorder that was cut off](node-restarts-forget-the-cut-off-recorder.md)
 - [Restored nodes agreed over the split that they had lost](nodes-that-know-they-lost-records-agree.md)
 - [`--nothing-lost` couldn't clear two moves](nothing-lost-cannot-clear-two-moves.md)
+- [`--nothing-lost` cleared an earlier restore from the same backup](nothing-lost-clears-an-earlier-restore-from-one-backup.md)
 - [`--nothing-lost` cleared an earlier restore](nothing-lost-clears-an-earlier-restore.md)
 - [An old cluster file missed the one node that still ran](old-cluster-file-misses-live-node.md)
 - [A connection from before a node's restart got a query refused](old-connection-refuses-a-query.md)
@@ -219,6 +253,7 @@
 - [An old server's checks hide a move with no close](old-servers-checks-hide-a-move-with-no-close.md)
 - [An old server's checks kept a log from expiring](old-servers-checks-stop-a-logs-expiry.md)
 - [An old session that was sent again ended a later run](old-session-ends-a-later-run.md)
+- [An old skip in a log that has closed passes for a young one](old-skip-in-a-closed-log-passes-for-young.md)
 - [An old skip in a quiet room is refused after a seal](old-skip-in-a-quiet-room-is-refused-after-a-seal.md)
 - [A clock's step after an idle opening convicted a late parent](one-clock-step-after-an-idle-opening-convicts.md)
 - [One step of a clock convicts a late parent on a page](one-clock-step-convicts-a-late-parent-on-a-page.md)
@@ -240,12 +275,15 @@
 - [A paused server's own check broke a healthy room's chain](paused-node-servers-own-check-breaks-the-chain.md)
 - [A node that resumed from a pause took a silent recorder for a killed one](paused-node-takes-a-paused-recorder-for-a-killed-one.md)
 - [A paused peer held up each group's floors for 5 s](paused-peer-slows-a-restart-after-expiry.md)
+- [A peer that missed a life proved a rolled-back disk](peer-that-missed-a-life-proves-a-rolled-back-disk.md)
 - [A power cut wiped an accepted run, and its room agreed](power-cut-wipes-a-run-that-log-had-accepted.md)
 - [The provenance of an unknown run is ignored](provenance-of-an-unknown-run-is-ignored.md)
 - [A query gave up just as its room's new home started](query-gives-up-as-a-new-home-starts.md)
 - [A read missed a fork that a verdict had found](read-misses-a-fork-that-a-verdict-found.md)
+- [`rebuild` and `diff` answered past what a restore of all nodes had lost](readers-answer-past-a-restores-loss.md)
 - [After a reboot, a shared folder's runs were laid in the wrong order](reboot-lays-a-shared-folders-runs-in-the-wrong-order.md)
 - [A rebuilt index took no marks from its peers](rebuilt-index-takes-no-marks.md)
+- [`record` promised for a writer that never waited](record-promises-for-a-writer-that-never-waits.md)
 - [The roll call passed over a recorder that only one node knew](recorder-on-one-nodes-roll-is-not-waited-for.md)
 - [A refill skipped the floor that readers need](refill-skips-the-floor-that-readers-need.md)
 - [A load after a restore of all nodes turned a `gap` into `agree`](reload-after-a-restore-of-all-gets-agree.md)
@@ -270,6 +308,7 @@
 - [A restore of all nodes hid a joiner](restore-of-all-hides-a-joiner.md)
 - [A restore of all nodes hid a room's first session](restore-of-all-hides-a-rooms-first-session.md)
 - [After a restore of all nodes, a live recorder's closed run was lost with no gap](restore-of-all-nodes-blames-a-reloaded-replica.md)
+- [A restore stopped counting before its rooms had expired](restore-stops-counting-before-its-rooms-expire.md)
 - [A node that had been down brought back a recorder that had left](returning-node-brings-back-a-recorder-that-left.md)
 - [A returning node counted a retired one as lost](returning-node-counts-a-retired-one-as-lost.md)
 - [A returning node made fresh records expire](returning-node-expires-fresh-records.md)
@@ -280,9 +319,10 @@
 - [A rollback on a server that is cut off is posted as a duplicate](rollback-on-a-cut-off-server-is-paged-as-a-duplicate.md)
 - [A rolled-back volume hid a saved split](rolled-back-volume-hides-a-saved-split.md)
 - [After a rolling deploy, every later split was refused](rolling-deploy-refuses-every-later-split.md)
-- [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
 - [`rooms` called a sealed room whole](rooms-calls-a-sealed-room-whole.md)
+- [Rows that were deleted after a seal let a held room agree](rows-deleted-after-a-seal-let-a-held-room-agree.md)
 - [A run that was declared again after a restore had lost its list of members](run-declared-again-has-no-members.md)
+- [A run that was refused as expired left no trace, and the room agreed over its fault](run-refused-as-expired-leaves-no-trace-and-gets-agree.md)
 - [A run that was still being sent was refused as a gap](run-that-is-still-being-sent-is-a-gap.md)
 - [A room that shrank was refused for good](scale-down-refuses-the-room-for-good.md)
 - [A scrub put back into the index a block that expiry was about to delete](scrub-brings-back-what-a-pass-is-deleting.md)
@@ -301,6 +341,7 @@
 - [A log's second list passed for the latest](second-stale-list-drops-two-members.md)
 - [A second start forgot a peer that the disk had outlived](second-start-forgets-an-outlived-peer.md)
 - [A spool that came after a seal didn't undo it](sent-spool-does-not-undo-a-seal.md)
+- [A server that only one node knew was passed over](server-that-one-node-knows-is-passed-over.md)
 - [A doubt that another server had settled left the log open at its next empty load](settled-doubt-reopens-a-closed-log.md)
 - [Recorders that shared a folder had a log's runs swapped](shared-spool-folder-lays-runs-in-the-wrong-order.md)
 - [A recorder that was killed before it had reached most nodes got every closed room refused](short-lived-recorder-is-never-known-to-be-killed.md)
@@ -341,11 +382,13 @@
 - [A repeat in a run that no node knew was called a `drift`](unheard-repeat-is-called-drift.md)
 - [An unlisted newcomer on a silent server hides an earlier split](unlisted-newcomer-hides-an-earlier-split.md)
 - [An unnamed replica's gap hid an earlier bad load](unnamed-replicas-gap-hides-an-earlier-bad-load.md)
+- [A registry that nobody could read was taken for empty](unread-registry-is-taken-for-empty.md)
 - [A dead recorder whose spool couldn't be read got every closed room refused](unreadable-spool-refuses-every-closed-room.md)
 - [`--until` in the middle of a closed room was refused for a dead recorder](until-in-the-past-is-refused-for-a-silent-recorder.md)
 - [An `--until` inside a silence agreed in a room with no list of members](until-inside-a-silence-agrees-in-an-unlisted-room.md)
 - [In an upgrade, a peer that had been down couldn't vouch for a node's data](upgrade-with-a-stale-peer-never-proves-its-data.md)
 - [The same `bisect` said `split` or `agree` at random](verdict-flips-while-one-node-keeps-expired-records.md)
+- [`verify ROOM` passed a log that had lost its end](verify-passes-a-sealed-end.md)
 - [A wrong clock moved a bound past a silence or a seal](wrong-clock-moves-a-bound-past-a-silence-or-a-seal.md)
 - [A room inside the unflushed window was called a wrong call](young-room-is-no-such-room.md)
 - [A zone from its first folders began a new cluster](zone-from-its-first-folders-founds-a-new-cluster.md)
@@ -356,15 +399,19 @@
 - [Later blocks went into a file that had been deleted](deleted-block-file-swallows-later-records.md)
 - [A disk out of inodes made the node reopen its store for ever](disk-out-of-inodes-makes-the-node-reopen-for-ever.md)
 - [An erased room stayed in the write-ahead log's spare files](erased-room-stays-in-spare-log-files.md)
+- [Expiry falls behind a short retention](expiry-falls-behind-a-short-retention.md)
 - [A failed deletion hid a file from expiry and erasure](failed-unlink-hides-a-file-from-expiry-and-erase.md)
 - [The list of changed rooms had no bound](feed-of-changed-rooms-has-no-bound.md)
 - [A fifth node freed no space on four full ones](fifth-node-frees-no-space-on-four-full-ones.md)
 - [A floor on a full disk dropped the short records of a draft](floor-on-a-full-disk-drops-a-draft.md)
 - [A node with no index couldn't start on a full disk](full-disk-and-lost-index-stop-the-start.md)
 - [A spell of full disk set the retention's clock back](full-disk-sets-the-retention-clock-back.md)
+- [On a completely full disk, a node with many rooms due never freed a file](full-disk-with-many-rooms-never-expires.md)
 - [A backup of a running node passed for whole with blocks missing](hot-backup-passes-for-whole.md)
 - [A busy room's idle logs could outgrow a draft's 16-bit numbers](idle-logs-outgrow-a-drafts-numbers.md)
+- [A node's own index ran through the reserve, and failed the store](index-runs-through-the-reserve.md)
 - [A kill during a rebuild of the index forgot the rest of a file](kill-during-index-rebuild-loses-blocks.md)
+- [After the disks were full for one retention, a load that had fitted never fitted again](load-that-fitted-never-fits-again.md)
 - [A node that kept missing packs grew without bound](missed-packs-take-memory-without-bound.md)
 - [A node filled its own disk, and then never expired anything](node-fills-its-own-disk-and-never-expires-again.md)
 - [One room's members lines ran the nodes out of memory](one-rooms-members-lines-kill-nodes.md)
@@ -373,6 +420,7 @@
 - [Recovery passed over a copied block that it couldn't read](recovery-passes-over-an-unreadable-copy.md)
 - [Opening a crowded room's logs again cost by the square of their number](reopening-a-crowded-room-costs-by-the-square.md)
 - [Reopening logs of large events ran the nodes out of memory](reopening-logs-of-large-events-kills-nodes.md)
+- [Rewriting the marks filled every node's disk in the same second](rewriting-marks-fills-every-disk.md)
 - [An older release started on upgraded data, and threw its records away](rollback-after-crash-drops-saved-records.md)
 - [One rotten block moved a time bound](rotten-block-moves-a-time-bound.md)
 - [A scrub forgot the entry that it had just lost](scrub-forgets-the-entry-that-it-has-just-lost.md)
@@ -382,6 +430,7 @@
 - [A shorter retention freed nothing on a completely full disk](shorter-retention-frees-nothing-on-a-completely-full-disk.md)
 - [`--delete-older` spared the records of the open period](shorter-retention-spares-the-open-period.md)
 - [A shorter retention took an earlier run for a late tail](shorter-retention-takes-an-earlier-run-for-a-late-tail.md)
+- [A short block that was spoilt in memory counted as a copy](spoilt-short-block-counts-as-a-copy.md)
 - [A write that Pebble had stalled hung the store for good](stalled-index-write-hangs-the-store.md)
 - [`verify` passed a node whose index's files had been deleted](verify-passes-an-index-whose-files-are-gone.md)
 
@@ -402,6 +451,7 @@
 - [A bound before a late parent that a restart claims exits 2](bound-before-a-claimed-late-parent-exits-2.md)
 - [A bound in another replica's gap gave a partial answer](bound-in-another-logs-gap-gives-partial-answer.md)
 - [A bounded export refused if a replica joined after the range](bounded-export-refuses-after-later-join.md)
+- [`--build-cmd` was ignored in the rooms of a `--room-cmd`](build-cmd-is-ignored-under-a-prefix.md)
 - [No case could be written for an `order` split across a move](case-of-an-order-split-across-a-move-cannot-be-written.md)
 - [`cat` and `export` say "no such replica" for one whose recorder is silent](cat-and-export-deny-a-replica-on-a-silent-recorder.md)
 - [`cat` and `replay` called an expired range reversed](cat-calls-an-expired-range-a-wrong-call.md)
@@ -413,9 +463,12 @@
 - [`--check-fix` passed the faulty reducer if an older split had healed](check-fix-ignores-lasting-split.md)
 - [A step of the clock before a seal named a skip](clock-step-before-a-seal-names-a-skip.md)
 - [One early record with a fast clock hid a split from `--until TIME`](clock-step-hides-split-from-until.md)
+- [`compare` said `differs` of a sound room, if the candidate read a further key](compare-convicts-on-a-key-that-it-lacked.md)
+- [`compare` named a later event as the first, past ones that it couldn't replay](compare-names-a-later-event-past-unknown-ones.md)
 - [`record` said nothing of a new log that it left open for having only members](complete-input-leaves-an-empty-replica-open.md)
 - [`record --complete` withheld a snapshot's place while its input was open](complete-input-never-tells-a-snapshots-place.md)
-- [Two decimals that round to one double got `agree`](decimals-that-round-to-one-double-agree.md)
+- [The manual's deploy gate passed a candidate that throws](deploy-gate-passes-a-candidate-that-throws.md)
+- [The manual's deploy gate passed when `compare` had read nothing](deploy-gate-passes-with-nothing-compared.md)
 - [After an old gap, `diff` showed a false difference](diff-after-gap-shows-false-difference.md)
 - [`diff`, `state` and `show` answered from the unflushed window](diff-and-show-answer-from-unflushed-window.md)
 - [`diff --at` showed a difference where a parent came late](diff-at-a-late-parent-shows-a-false-difference.md)
@@ -424,8 +477,10 @@
 - [`diff` missed a repeat at its cut, if the replica later restarted or moved](diff-misses-a-repeat-at-its-cut-before-a-restart.md)
 - [On an export, `diff` and `state` answered for a time past its end](diff-on-an-export-answers-past-its-end.md)
 - [A drift was in neither half of a time](drift-falls-between-until-and-since-after-a-resync.md)
+- [An event that the bad build dropped was `reproduced`, and never rebuilt](dropped-event-is-reproduced.md)
 - [`dump` called lost records unavailable](dump-calls-lost-records-unavailable.md)
 - [A log whose only new record was a broken line stayed closed](end-after-a-broken-line-leaves-a-log-closed.md)
+- [Unequal exact decimals agreed if both looked like prints of one double](exact-decimals-that-look-printed-agree.md)
 - [`--exhaustive` replayed 10 events of 100 after a handover](exhaustive-stops-at-a-handover.md)
 - [An export that expiry overtook left a file that refused](expiry-during-export-leaves-a-file-that-refuses.md)
 - [An export agreed on a `--since` position from before a rollback](export-agrees-on-a-since-before-a-rollback.md)
@@ -465,6 +520,7 @@
 - [An erased room spoilt a file's other rooms for good](late-refusal-spoils-a-complete-inputs-other-rooms.md)
 - [A late tail moved a page's hash to another state](late-tail-moves-a-pages-hash-to-another-state.md)
 - [A server's death after the page refused `bisect --hash`](later-records-refuse-a-page-with-an-unshown-drift.md)
+- [`--live` headlined a plain agreement while a running replica lacked an event](live-headlines-a-plain-agreement-over-a-lack.md)
 - [A log that began in a running room was misread](log-begun-in-running-room-misread.md)
 - [A `misapplied` event was in neither half of a time](misapplied-falls-between-until-and-since.md)
 - [A healthy room is refused if a replica moved with a late parent at the edge of retention](move-with-an-expired-late-parent-is-refused.md)
@@ -489,12 +545,22 @@
 - [A replica's predecessor passes for its successor](predecessor-passes-for-a-successor.md)
 - [`--quick` named a drift from before `--since`](quick-names-a-drift-that-an-event-before-since-found.md)
 - [`--quick --since` names a split from before the range](quick-names-a-split-from-before-since.md)
+- [With a reducer that has two outcomes, `compare`, `rebuild` and `replay` answered by luck](readers-answer-by-luck.md)
+- [`rebuild` began at a changed load with no source, past recorded damage](rebuild-begins-at-a-changed-load.md)
 - [`rebuild` claimed an event that its lineage had skipped](rebuild-claims-a-skipped-event.md)
+- [In a Redux room with a `Date`, `rebuild` dropped the keys that the fix creates](rebuild-drops-a-key-that-a-guess-creates.md)
+- [`rebuild` dropped a whole state's migration with no note](rebuild-drops-a-migration-with-no-note.md)
+- [`rebuild` kept a drift, if the log opened with a hash](rebuild-keeps-a-drift-after-a-hash.md)
+- [`rebuild` kept a Yjs drift or a spoilt load that came before the first event](rebuild-keeps-a-whole-states-early-drift.md)
+- [After expiry, `rebuild` of a whole state passed over a wrong event that was still saved](rebuild-passes-over-saved-events-after-expiry.md)
 - [`rebuild` refused an event that creates a key](rebuild-refuses-a-new-key.md)
+- [`rebuild --since` took a spoilt load after that time as sound](rebuild-since-trusts-a-spoilt-load.md)
+- [`rebuild` trusted a snapshot whose bad source had expired](rebuild-trusts-a-snapshot-whose-source-has-expired.md)
 - [`record` and `dump --run` printed controls as they were](record-and-dump-print-raw-controls.md)
 - [`record` died of SIGPIPE when its host went](record-dies-of-sigpipe-with-its-host.md)
 - [SIGQUIT killed `record`](record-dies-on-hocuspocus-sigquit.md)
 - [A live `record` with no `end` line left a reloaded replica's log closed](record-stopped-after-members-closes-the-log.md)
+- [A Go reducer that compares bytes met another escape](reducer-that-compares-bytes-meets-another-escape.md)
 - [A reload after a gap made a late parent a skip](reload-after-a-gap-makes-a-late-parent-a-skip.md)
 - [`replay` and `cat` differed after a check in a `whole` log](replay-differs-from-cat-after-a-whole-check.md)
 - [`replay` forgot a restored key named `*`](replay-forgets-a-restored-key-named-star.md)
@@ -532,6 +598,7 @@
 - [With two hashes, `--until` was ignored](two-hashes-ignore-until.md)
 - [After two moves, a replica that left with a late parent is named for `skipped`](two-moves-leave-a-late-parents-replica-in-use.md)
 - [Two moves with a late parent get the first replica named for a skip](two-moves-with-a-late-parent-blame-the-first-replica.md)
+- [Two prints of one double convicted a replica](two-prints-of-a-double-convict-a-replica.md)
 - [`--until` left out a repeat at its cut](until-a-cut-leaves-out-the-repeat-at-it.md)
 - [`--until` agrees over a silent log's repeat](until-agrees-over-a-silent-logs-repeat.md)
 - [`--until` blames a skip, though the parent lies in missing records](until-blames-a-skip-on-a-parent-that-is-in-missing-records.md)
@@ -542,7 +609,9 @@
 - [`--until TIME` passed over a gap in which the clock had stepped back](until-passes-over-a-gap-in-which-the-clock-stepped-back.md)
 - [Any `--until` revived a wrong replica that had been replaced](until-revives-a-replica-that-was-replaced.md)
 - [`--until TIME` names a skip before a move with no `from` and a late parent](until-time-blames-a-move-with-no-from.md)
+- [A whole float was replayed as an int](whole-float-is-replayed-as-an-int.md)
 - [A Yjs document was asked for no check once `record` had restarted](yjs-is-asked-no-check-after-record-restarts.md)
+- [A zero lost its sign in a replay](zero-loses-its-sign-in-a-replay.md)
 
 ## Fixed, tested in `internal/cluster/launch`
 
@@ -559,6 +628,7 @@
 - [`admin issue` deleted the file of a credential that it had listed](issue-deletes-a-decided-credential.md)
 - [A killed `admin issue` left an unlisted credential](killed-issue-leaves-an-unlisted-credential.md)
 - [If a room's nodes were killed just after a post, the split was posted again](killed-nodes-forget-what-was-posted.md)
+- [A lost zone couldn't be replaced after a power cut](lost-zone-cannot-be-replaced-after-a-power-cut.md)
 - [A mistyped address in `admin add` stops a cluster of one](mistyped-second-node-stops-a-cluster-of-one.md)
 - [A removed node exited 2 at each later start](removed-node-exits-2-at-each-later-start.md)
 - [A folder that was put back over itself passed for the same disk](restore-in-place-passes-for-the-same-disk.md)
@@ -617,10 +687,6 @@
 
 - [The systemd units served metrics to any host](units-serve-metrics-to-any-host.md)
 
-## Fixed, tested in `internal/cluster/succession`
-
-- [One acknowledged position was `chain`, where two runs met expiry](one-position-is-chain-at-an-expiring-seam.md)
-
 ## Fixed, tested in `internal/cluster/wire`
 
 - [A burst of connections stopped all saving for good](connection-burst-stops-all-saving-for-good.md)
@@ -647,6 +713,7 @@
 ## Fixed, tested in `internal/debug/audit`
 
 - [`rooms` called a room whole after a restore of all nodes](rooms-calls-a-restored-room-whole.md)
+- [`verify ROOM` called records missing that expired while it read](verify-calls-expiring-records-missing.md)
 
 ## Fixed, tested in `internal/debug/casefile`
 
@@ -656,12 +723,17 @@
 - [`--check-fix` passes a reducer that rejects the second event](check-fix-passes-a-reducer-that-rejects-the-second-event.md)
 - [`--check-fix` passed a reducer that splits on a new key](check-fix-passes-a-reducer-that-splits-on-a-new-key.md)
 - [`--check-fix` passes a reducer whose replay is unknown](check-fix-passes-a-reducer-whose-replay-is-unknown.md)
+- [`--check-fix` passed any third outcome of a dispute](check-fix-passes-any-third-outcome.md)
 - [`--check-fix` said that the fix works, of code that nobody had changed](check-fix-passes-unchanged-code.md)
 - [`--check-fix` rejects the fix of a repeat after a move](check-fix-rejects-the-fix-of-a-repeat-after-a-move.md)
 - [`--check-fix` turned down a fix that uses a new key](check-fix-turns-down-a-fix-that-uses-a-new-key.md)
 - [`--check-fix` turns down a right fix of a repeat after a load](check-fix-turns-down-a-right-fix-of-a-repeat-after-a-load.md)
 - [`--check-fix` turns down right fixes of whole states](check-fix-turns-down-right-fixes-of-whole-states.md)
 - [A fix for the first incident was held to another split](fix-for-the-first-incident-is-held-to-another-split.md)
+
+## Fixed, tested in `internal/debug/expected`
+
+- [`members.*.seen` still paged for each member whose name has a dot](expect-pages-for-a-member-whose-name-has-a-dot.md)
 
 ## Fixed, tested in `internal/debug/inspect`
 
@@ -679,6 +751,7 @@
 - [`cat` stopped when expiry overtook it](expiry-during-cat-drops-the-rest.md)
 - [`a:3=HASH` depended on the order of the replicas](hash-names-a-replica-that-looks-like-a-position.md)
 - [An idle first event refused a diff](idle-first-event-refuses-a-diff.md)
+- [A real hash with a wrong position or replica was "nowhere in a history that is whole"](misplaced-hash-is-said-to-be-nowhere.md)
 - [After a drift of 11 keys, a true hash was called a wrong call](page-after-a-drift-of-11-keys-is-called-a-wrong-call.md)
 - [The true hash of a late log was called a wrong call](page-of-a-late-log-is-called-a-wrong-call.md)
 - [A hash that recurs moves a page to a later state](recurring-hash-moves-a-page-to-a-later-state.md)
@@ -701,6 +774,7 @@
 ## Fixed, tested in `internal/debug/marks`
 
 - [Marks made by the old rules outlived the upgrade](marks-of-the-old-rules-outlive-the-upgrade.md)
+- [An earlier release's marks kept answers that the next had mended](old-sweepers-marks-keep-the-old-answer.md)
 
 ## Fixed, tested in `internal/debug/pass`
 
@@ -729,13 +803,18 @@
 
 - [A button led to another refusal](a-button-leads-to-another-refusal.md)
 - [The saved address of two hashes named a later event](a-saved-address-names-a-later-event.md)
+- [A saved address with `around` changed its event when later records arrived](address-with-around-changes-its-event.md)
 - [The command for a name with a NUL asked about another room](command-for-a-name-with-nul-asks-about-another-room.md)
 - [`serve`'s diff dropped the keys that `diff` prints](diff-page-drops-the-keys-that-diff-prints.md)
+- [For one missing list item, `serve` listed 100 paths of sound items](diff-page-lists-sound-items-by-index.md)
+- ["The keys that still differ" showed an old cut as the present](diff-page-shows-an-old-cut-as-the-present.md)
 - [Eight readers took `serve` past its memory](eight-readers-of-one-report-take-serve-past-its-memory.md)
 - [The masked list showed names that the report masks](masked-list-shows-names-that-the-report-masks.md)
 - [A masked report showed the values of a hash's other place](masked-report-shows-values-of-a-hashs-other-place.md)
 - [Masking would have shown any new field](masking-shows-a-new-field.md)
+- [A page's case named another culprit than the page](pages-case-names-another-culprit.md)
 - [A pinned address died when a late run arrived](pinned-address-dies-when-a-late-run-arrives.md)
+- [In an outage, "Download the case" said that there is no culprit](refusals-case-says-no-culprit.md)
 - [A second sign-in got a bare 405](second-sign-in-gets-a-bare-405.md)
 - [`serve` logged an export that was denied](serve-logs-an-export-that-was-denied.md)
 - [`serve` turned away most of a storm of questions](serve-turns-away-a-storm-of-questions.md)
@@ -757,6 +836,10 @@
 - [A cut-off sweeper fired resolved alerts again](cut-off-sweeper-fires-resolved-alerts-again.md)
 - [One drift is posted again each time a healthy replica joins](drift-is-posted-again-as-replicas-join.md)
 - [An event in flight paged beside an expected split](event-in-flight-pages-beside-an-expected-split.md)
+- [An expectation destroyed an incident that had paged and been kept](expect-destroys-a-kept-incident.md)
+- [`expect --path '*'` hid every drift of a whole state](expect-hides-drifts-of-whole-states.md)
+- [The expectation for a mend hid a real drift that followed it](expected-mend-hides-a-later-drift.md)
+- [The expectation for a mend hid the faults of a replica that had missed the load](expected-mend-hides-faults-of-a-replica-that-missed-it.md)
 - [An expected split hid a real fault that healed between two listings](expected-split-masks-a-fault-that-heals.md)
 - [A failing reducer freezes a listed split](failing-reducer-freezes-a-listed-split.md)
 - [A sweeper that can't reach two of five nodes keeps its rooms, and their splits are never listed or posted](half-cut-sweeper-keeps-rooms.md)
@@ -768,6 +851,7 @@
 - [The list hid that nothing new could be saved](list-hides-that-nothing-new-can-be-saved.md)
 - [While most nodes were down, the list only counted its failing rooms](list-only-counts-failing-rooms-while-most-nodes-are-down.md)
 - [A check that listed the state paged a drift again](listing-check-pages-a-drift-again.md)
+- [Loading a rebuilt state paged, though its label was expected at `*`](mend-pages-beside-an-expected-split.md)
 - [A narrower credential paged for every listed split again](narrower-credential-pages-all-again.md)
 - [A new drift is never posted if the room once had a drift at the same position, on any replica](new-drift-is-never-posted-after-an-old-one.md)
 - [A new drift passed for an expired one](new-drift-passes-for-an-expired-one.md)
@@ -782,6 +866,7 @@
 - [A restart lost the end of a withdrawn alert](restart-loses-the-end-of-a-withdrawn-alert.md)
 - [Restarted nodes showed live incidents as past](restarted-nodes-show-live-incidents-as-past.md)
 - [A resync after a gap drops an unposted skip](resync-after-a-gap-drops-an-unposted-skip.md)
+- [A room that had once been listed never returned to the stream](room-that-was-once-listed-never-returns-to-the-stream.md)
 - [A room that is repaired, and splits again on the same event, is never posted](same-event-splits-again-and-is-never-posted.md)
 - [Among many rooms, a skip on a live replica is listed up to 45 s late](skip-among-many-rooms-is-listed-late.md)
 - [A slow clock listed a prompt replica as behind](slow-clock-lists-a-prompt-replica-as-behind.md)
@@ -790,8 +875,10 @@
 - [A split never healed where the reducer failed](split-never-heals-where-the-reducer-fails.md)
 - [A split that healed in seconds notified nobody](split-that-heals-in-seconds-notifies-nobody.md)
 - [`splits --prefix` overlooked that prefix's sweeper](splits-by-prefix-overlooks-that-prefixs-sweeper.md)
+- [After a sweeper's restart and then the nodes', `splits` listed nothing](splits-is-empty-after-a-sweepers-and-the-nodes-restart.md)
 - [After a sweeper's pause, the entries of a stand-in that has left stay listed](stale-entries-if-the-stand-in-has-left.md)
 - [A stopped tenant's sweeper's report stayed listed](stopped-tenants-report-stays-listed.md)
+- [After a restore, sweepers kept an expectation that nobody could list or withdraw](sweeper-keeps-an-expectation-that-a-restore-lost.md)
 - [A mistake in a webhook template passes the start, and then no split is ever posted](template-mistake-stops-every-post.md)
 - [A tenant's broken sweeper took splits off the list](tenants-broken-sweeper-takes-splits-off-the-list.md)
 - [A tenant's sweeper swallowed on-call's pages](tenants-sweeper-swallows-the-other-webhooks-pages.md)
@@ -799,6 +886,7 @@
 - [Two sweepers drop their alerts in an outage](two-sweepers-drop-their-alerts-in-an-outage.md)
 - [A split that left the list unposted was never posted](unposted-split-is-dropped-when-it-leaves-the-list.md)
 - [An upgrade resolves the alerts of lasting skips](upgrade-resolves-lasting-skips.md)
+- [Withdrawing an expectation made a lasting fault look expired](withdrawal-makes-a-live-fault-look-expired.md)
 - [A wrong reducer hid a content split](wrong-reducer-hides-a-content-split.md)
 - [One bad Yjs snapshot is listed as two splits](yjs-bad-snapshot-is-listed-twice.md)
 
@@ -818,10 +906,12 @@
 - [With a lossy load, the writer is blamed](automerge-lossy-load-blames-the-writer.md)
 - [A second replica's bad opening snapshot makes each query replay the first one's log](bad-first-snapshot-replays-the-whole-lone-log.md)
 - [A bad snapshot is refused as `earlier` in a room that had state](bad-hash-only-snapshot-is-refused-as-earlier-in-a-room-that-had-state.md)
+- [After a spoilt load had healed, the sweeper listed no later skip](bad-load-with-own-hashes-hides-later-splits.md)
 - [A bad restart after a skip is refused as `earlier`](bad-restart-after-a-skip-is-refused-as-earlier.md)
 - [A bad restart is refused as `earlier` in a room that is older than its logs](bad-restart-is-refused-as-earlier-in-any-older-room.md)
 - [A bad restore of many keys takes quadratic time](bad-restore-of-many-keys-takes-quadratic-time.md)
 - [A bad last restore with no hash got `agree`](bad-restore-with-no-hash-still-agrees.md)
+- [`bisect` blamed the sound replica, if the reducer read a key that no record listed](bisect-convicts-on-a-key-that-it-lacked.md)
 - [Of a burst of incidents in one room, only the listed ones are posted](burst-of-incidents-is-posted-only-in-part.md)
 - [A busy room agreed over a spoiled reload](busy-room-agrees-over-a-spoiled-reload.md)
 - [A busy room agreed over the check that showed a drift](busy-room-agrees-over-the-check-that-shows-a-drift.md)
@@ -834,6 +924,7 @@
 - [A claimed parent that changes nothing when it comes makes a drift](claimed-parent-that-changes-nothing-makes-a-drift.md)
 - [A clock decides whether a skip is named](clock-decides-whether-a-skip-is-named.md)
 - [A step of the clock turned a late parent into a skip](clock-step-turns-a-late-parent-into-a-skip.md)
+- [A faulty replica closed its log and expired, and the room then agreed](closed-faulty-replica-expires-into-agree.md)
 - [A log that stayed closed held back its room's sweep](closed-log-holds-back-its-rooms-sweep.md)
 - [A replica that had left was listed as behind once it expired](closed-replica-is-listed-as-behind-once-it-expires.md)
 - [A replica whose log ends with a `check` and is closed stays listed as behind](closed-replica-stays-listed-as-behind.md)
@@ -884,6 +975,7 @@
 - [A rightly ignored repeat in a late log is called `misapplied`](ignored-repeat-in-late-log-is-called-misapplied.md)
 - [An innocent event is named `content` for an `order` split](innocent-event-named-content-for-an-order-split.md)
 - [A joiner whose restore is saved before its source's check costs the sweeper its marks](joiner-saved-before-its-source-costs-the-marks.md)
+- [A joiner's rebuilt snapshot convicts an old event](joiners-rebuilt-snapshot-convicts-an-old-event.md)
 - [A jump took a late event for a repeat](jump-takes-a-late-event-for-a-repeat.md)
 - [A key named `*` is taken for a whole state](key-named-star-hides-an-order-split.md)
 - [The last check fails a room whose split has healed](last-check-fails-a-healed-split.md)
@@ -914,7 +1006,11 @@
 - [Many healed splits took time by their square](many-healed-splits-take-quadratic-time.md)
 - [After 512 drifts of `own_hash`, the lasting one names no replica](many-own-hash-drifts-lose-the-lasting-replica.md)
 - [Marks clear two payloads that were never tried](marks-clear-payloads-that-were-never-tried.md)
+- [Records that another reducer had cleared were never replayed](marks-of-a-stand-in-reducer-hide-a-split.md)
 - [Marks of another reducer hide a split](marks-of-another-reducer-hide-a-split.md)
+- [The marks of expired rooms stayed in the index for good](marks-of-expired-rooms-stay-for-good.md)
+- [The sweeper's marks outlived a late run, and a healthy replica was named](marks-outlive-a-late-run-and-convict-a-healthy-replica.md)
+- [Once a fork had expired, the sweeper stayed blind to that replica](marks-stay-blind-after-a-fork-has-expired.md)
 - [A merge of events that cancel was called a skip](merge-of-two-events-that-cancel-is-called-a-skip.md)
 - [A merged snapshot blames the healthy replica](merged-snapshot-blames-the-healthy-replica.md)
 - [A move with no `from` makes a skip of a late parent that was overwritten](move-that-fits-another-replica-makes-a-late-parent-a-skip.md)
@@ -924,17 +1020,21 @@
 - [Marks that are made anew drop an expired split](new-marks-drop-an-expired-split.md)
 - [A newer reducer convicted an event that all replicas applied alike](newer-reducer-convicts-an-event-that-all-applied-alike.md)
 - [A Node replica that had moved stayed in use](node-move-keeps-a-mended-split-unhealed.md)
+- [A late log that begins at `"pos":1` convicts a healthy replica](numbered-late-log-convicts-a-healthy-replica.md)
 - [Old incident skips the flush and names a later event](old-incident-skips-the-flush-and-names-a-later-event.md)
 - [One deploy swamped the sweeper](one-deploy-swamps-the-sweeper-for-an-hour.md)
 - [One drift is posted twice, for `own_hash` and then for its key](one-drift-is-posted-twice-by-own-hash-then-key.md)
 - [After one lost line, a replica's later splits are in no list](one-lost-line-silently-ends-the-watch-on-a-replica.md)
+- [One acknowledged position was `chain`, where retention had begun](one-position-is-chain-at-an-expiring-seam.md)
 - [One room with very long `reducer` or key names keeps every sweeper from checking in, so no room's split is listed](one-rooms-long-names-stop-all-split-listing.md)
 - [One skip and many moves took time by their cube](one-skip-and-600-moves-take-minutes.md)
 - [One slow answer of the reducer delays a room's next page ten times as long](one-slow-answer-delays-the-next-page-tenfold.md)
 - [Of several `order` splits in a stretch, the last is named](order-split-names-the-last-swap.md)
 - [An overwritten bad load was refused for its own hashes](overwritten-bad-load-is-refused-with-own-hashes.md)
 - [An overwritten drift lasted by its old own hashes](overwritten-drift-lasts-by-its-old-own-hashes.md)
+- [Under an expectation, a fault that had been overwritten still lasted](overwritten-fault-lasts-under-an-expectation.md)
 - [An overwritten split on a busy key refuses later ranges](overwritten-split-on-a-hot-key-refuses-later-ranges.md)
+- [A drift that only own hashes showed was called healed once it expired](own-hash-drift-is-called-healed-once-it-expires.md)
 - [`own_hash` hides a plain drift](own-hash-hides-a-plain-drift.md)
 - [`own_hash` is never compared after a healed drift](own-hash-ignored-after-a-healed-drift.md)
 - [`own_hash` is never compared after a hole](own-hash-ignored-after-a-hole.md)
@@ -961,6 +1061,7 @@
 - [A repeat that all replicas apply was a split after a failover](repeat-that-all-apply-splits-after-any-failover.md)
 - [A repeated batch was blamed on its last event](repeated-batch-is-blamed-on-its-last-event.md)
 - [A replica that keeps losing keys hangs `bisect`](repeated-drifts-with-hash-checks-hang-bisect.md)
+- [Repeats of a held state went to one process](repeats-of-a-held-state-go-to-one-process.md)
 - [A replica that was only behind was listed as differing](replica-that-is-behind-at-a-late-start-is-listed-as-differing.md)
 - [A replica that moved after a gap keeps its room listed as unwatched](replica-that-moved-after-a-gap-stays-listed.md)
 - [A replica that repeats its log takes quadratic time](replica-that-repeats-its-log-takes-quadratic-time.md)
@@ -990,15 +1091,18 @@
 - [A skip that a resync replayed got agreement](skip-that-a-replay-repairs-agrees-or-blames-a-loader.md)
 - [A replica whose clock is slow gets no wait for a parent in flight](slow-clock-gets-no-wait-for-a-late-parent.md)
 - [Rooms with slow listings delay the pages of all other rooms](slow-listings-delay-every-other-rooms-page.md)
+- [A slow reducer got four repeats, and a sound replica was blamed](slow-reducer-gets-few-repeats.md)
 - [A snapshot from an unheard member blamed the loader](snapshot-from-an-unheard-member-blames-the-loader.md)
 - [A source's restore convicted a faithful loader](sources-restore-convicts-a-faithful-loader.md)
 - [A split in a room that was loaded 300 times isn't posted for minutes](split-in-a-much-loaded-room-is-not-posted-for-minutes.md)
 - [`splits` calls a lasting split healed after a gap and a restore](splits-calls-lasting-split-healed.md)
 - [`splits` drops a split that still lasts once its culprit expires, and the room is then in no list](splits-forgets-a-lasting-split-once-it-expires.md)
+- [A refusal suggested "only the replicas that are whole", which was refused too](step-to-the-whole-replicas-is-refused.md)
 - [A stored room agreed over checks that differ](stored-room-agrees-over-checks-that-differ.md)
 - [A stored start passes for a skip or a drift](stored-start-passes-for-a-skip-or-a-drift.md)
 - [A stray write is put down to another replica's later drift](stray-write-is-put-down-to-a-later-drift.md)
 - [A replica that can't get past an event had "healed"](stuck-replica-has-healed.md)
+- [The sweeper begins a small room again for ever](sweeper-begins-a-small-room-again-for-ever.md)
 - [A late parent is listed at once while its replica moves](sweeper-lists-a-late-parent-at-once-if-the-replica-is-moving.md)
 - [Swept and exhaustive answers differ at the edge of retention](swept-and-exhaustive-differ-at-the-edge-of-retention.md)
 - [A swept query reads a whole log for a skipped key](swept-query-reads-the-whole-log-for-a-skip.md)
@@ -1028,6 +1132,7 @@
 - [An `--until` read back to the oldest hole](until-reads-the-whole-history.md)
 - [A viewer passed for a replica's heir](viewer-hides-an-unheard-run.md)
 - [A viewer's clock hid a missing run](viewers-clock-hides-a-missing-run.md)
+- [A vote hears only some of the room](vote-hears-only-some-of-the-room.md)
 - [A watershed passed over a late grandparent](watershed-passes-over-a-late-grandparent.md)
 - [One whole hash beside an expired log got `agree`](whole-hash-beside-an-expired-log-agrees.md)
 - [Whole logs agree on unequal hashes after a blind start](whole-logs-agree-on-unequal-hashes-after-a-blind-start.md)
@@ -1080,6 +1185,7 @@
 
 - ["All alike" ignores a replica that has lost the event](all-alike-ignores-a-replica-that-lost-the-event.md)
 - [Some answers depended on the way of asking, and some healings were wrong](answers-that-depend-on-the-way-of-asking.md)
+- [`compare` passed a room whose restore named missing records](compare-passes-a-restore-of-missing-records.md)
 - [Past retention, a `content` split is called healed while a third replica differs](content-heals-against-a-replica-that-lost-its-record.md)
 - [Copies of one own hash outvote a sound replica](copies-of-one-own-hash-outvote-a-sound-replica.md)
 - [A drift that only hashes show stays unhealed](drift-that-only-hashes-show-stays-unhealed.md)
@@ -1122,6 +1228,7 @@
 ## Fixed, tested in `internal/lab/upgrade`
 
 - [Another process's look into a spool with no file passed for its owner](a-look-into-a-nameless-spool-passes-for-its-owner.md)
+- [Two decimals that round to one double got `agree`](decimals-that-round-to-one-double-agree.md)
 - [A first-release spool that came after empty runs gave a false `content` split](old-spool-after-empty-runs-is-a-false-content-split.md)
 - [Older nodes rejected a decimal that a new recorder sent again](older-nodes-reject-a-resent-decimal.md)
 - [An older rounding of an opening snapshot is refused](older-rounding-of-an-opening-snapshot-is-refused.md)
@@ -1135,10 +1242,19 @@
 ## Fixed, tested in `internal/send/feed`
 
 - [After a folder was full for a moment, a Node server saved nothing](briefly-full-folder-stops-a-node-server-saving.md)
+- [`record` that was stopped on a full spool dropped a run untold](record-stopped-on-a-full-spool-drops-a-run-untold.md)
 - [After a broken line, a repeated position made the log pass for up to date](repeat-after-broken-line-vouches.md)
 - [A run that waited for `record` to start was laid after its successor](runs-written-while-record-starts-are-dated-late.md)
 - [`record` never vouched for a busy writer of whole pages](writer-of-whole-pages-is-never-vouched-for.md)
 - [A writer that flushed each line passed for one that buffers](writer-that-flushes-each-line-passes-for-buffered.md)
+
+## Fixed, tested in `internal/send/flow`
+
+- [When saving took 3 s for a while, recorders made it 25 s](slow-saving-is-multiplied-by-eight.md)
+
+## Fixed, tested in `internal/send/registrar`
+
+- [Two clusters took each other's rows](two-clusters-share-one-registry.md)
 
 ## Fixed, tested in `internal/send/spool`
 
@@ -1151,6 +1267,7 @@
 - [One unreadable sector kept a whole spool from being sent](one-unreadable-sector-strands-the-whole-spool.md)
 - [One bad bit in a queue's label dropped its whole run](rotten-spool-head-drops-a-whole-run.md)
 - [One bad bit in a spool's words was sent as fact](rotten-spool-word-blames-a-healthy-replica.md)
+- [A stopped recorder stayed silent once its heir was killed](stopped-recorder-stays-silent-once-its-heir-is-killed.md)
 
 ## Fixed, tested in `internal/send/uplink`
 
@@ -1199,6 +1316,7 @@
 ## Fixed, tested in `reducer/process`
 
 - [A reducer command's clean exit was taken for a failure](clean-exit-of-a-reducer-taken-for-a-failure.md)
+- [Each reducer that died while idle failed a later room](dead-idle-reducers-fail-later-rooms.md)
 - [A right reducer command gives exit 2 if its keys depend on the state](healthy-room-exit-2-with-state-dependent-keys.md)
 - [A held state got one event's timeout for 512](held-reducer-times-out-on-512-events-at-once.md)
 - [A reducer command that holds states and hangs in some rooms stops the sweep of the others](hung-holder-holds-up-other-rooms.md)
@@ -1212,6 +1330,12 @@
 
 - [The mark of dates defeated `--build-cmd`](dates-mark-defeats-build-cmd.md)
 - [A Go reducer that stores `null` sees it on the replica but not in replay, and a healthy replica is blamed](null-value-is-present-on-the-replica-and-absent-in-replay.md)
+
+## Fixed, tested in `registry/postgres`
+
+- [A cancelled commit passed for replicated](cancelled-commit-passes-for-replicated.md)
+- [A failover kept the registry's generation](failover-keeps-the-registrys-generation.md)
+- [The registry kept a useless connection, or never made one](registry-keeps-a-useless-connection.md)
 
 ## Fixed, with no Go test named
 
@@ -1233,11 +1357,14 @@
 - [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
 - [A Node server's crash lost a whole run, and its room agreed](crashed-node-server-loses-a-reload-and-the-room-agrees.md)
 - [A Date beside a text like it split a healthy room](date-beside-an-iso-text-splits-a-healthy-room.md)
+- [A deferred event that nobody tried again got a healthy replica blamed for a skip](deferred-event-that-all-give-up-is-called-a-skip.md)
+- [A deferred event's id couldn't be used again after a reload or a resync](deferred-id-used-after-a-reload-refuses-the-room.md)
 - [`diff` showed a false difference where keys depend on the state](diff-invents-a-difference-where-keys-depend-on-the-state.md)
 - [A drift that a repeat shows falls before `--since` for the judge alone](drift-at-a-repeat-falls-before-since.md)
 - [A stored Yjs document that drifted before its first event got `agree`](drift-of-a-stored-yjs-document-agrees-or-fails.md)
 - [Each opening and close costs the nodes by all the log's earlier runs](each-load-costs-the-nodes-by-all-earlier-ones.md)
 - [Which of several like drifts own hashes echo depends on where cuts meet](echo-of-like-drifts-hangs-on-where-cuts-meet.md)
+- [`setMembers([])` cost a healthy room its verdict](empty-list-of-members-costs-a-healthy-room-its-verdict.md)
 - [An event that one build rejected left a split room that got `agree`](event-rejected-by-one-build-gets-agree.md)
 - [An event that all replicas rejected got a healthy one named](event-that-all-reject-blames-a-healthy-replica.md)
 - [An event that all replicas rejected cost a split its verdict](event-that-all-reject-hides-an-order-split.md)
@@ -1265,6 +1392,7 @@
 - [A later skip convicts a parent that was in flight at a seal](later-skip-convicts-a-parent-in-flight-at-a-seal.md)
 - [On Node 24, U+2028 in a text crashed `serveReducer`](line-separator-kills-the-node-reducer.md)
 - [A very long `checkEveryMs` checked every millisecond](long-check-interval-checks-every-millisecond.md)
+- [The marks recalled a key's value for a lineage that had changed, and a sound replica was blamed](marks-recall-a-value-of-another-lineage.md)
 - [A move with no close to a cut-off server gets `agree`](move-with-no-close-to-a-cut-off-server-gets-agree.md)
 - [No rule fired for one tenant's dead sweeper](no-rule-fires-for-a-tenants-dead-sweeper.md)
 - [Without leave to start a worker, each large line killed `record`](no-worker-permission-kills-record-at-each-large-line.md)
@@ -1277,8 +1405,11 @@
 - [A Node replay of a Date blamed a healthy replica](node-replay-of-a-date-blames-a-healthy-replica.md)
 - [A Set was recorded as `{}` and Infinity as absent, so a healthy replica was blamed](node-set-or-infinity-is-recorded-as-another-value.md)
 - [A node with no pod paged nobody](node-with-no-pod-is-never-paged.md)
+- [An object that one value held twice got a sound replica blamed](object-held-twice-in-one-key-blames-a-sound-replica.md)
+- [An object with no prototype got a sound replica blamed](object-with-no-prototype-blames-a-sound-replica.md)
 - [An old run's checks kept a log from expiring](old-runs-checks-keep-a-log-from-ever-expiring.md)
 - [One cluster hides another's missing sweeper, and a pod that never starts fires nothing](one-cluster-hides-anothers-missing-sweeper.md)
+- [One dropped line left every log open at a Node server's stop](one-old-drop-leaves-every-log-open-at-shutdown.md)
 - [One `record` that held half a line got other servers' rooms refused](one-stuck-recorder-refuses-other-servers-rooms.md)
 - [One Yjs document broke the recorder's close](one-yjs-document-breaks-the-recorders-close.md)
 - [An order was named at an end that an unlinked restore went on from](order-at-an-end-that-an-unlinked-restore-continues.md)
@@ -1288,8 +1419,16 @@
 - [A plain culprit on a large key took minutes](plain-culprit-on-a-large-key-takes-minutes.md)
 - [A class with a private method made its values gaps](private-method-makes-a-value-a-gap.md)
 - [`recorder.close()` closed logs with no last check](recorder-close-skips-the-last-check.md)
+- [One failed write to Redis killed the manual's Hocuspocus server](redis-error-kills-the-guides-server.md)
 - [The reducer was given no state at all](reducer-is-given-null-for-a-whole-state-that-has-expired.md)
 - [A reducer that went by a map's order got a healthy replica blamed](reducer-with-two-outcomes-gets-a-replica-blamed.md)
+- [The Redux reducer command counted its own decoy](redux-decoy-is-counted-and-blames-a-sound-replica.md)
+- [The Redux guide's server stripped every action's `meta`](redux-guide-strips-meta.md)
+- [A healthy Redux room got `misapplied` when an event asked whether a collection was empty](redux-last-member-removed-blames-a-sound-replica.md)
+- [A healthy Redux room got `misapplied` if a member was `null`](redux-null-member-blames-a-sound-replica.md)
+- [An `ImmutableLog` kept a copy of the state for each rejected event](redux-rejections-each-keep-a-copy-of-the-state.md)
+- [A Redux event that summed a collection's members got a sound replica blamed](redux-sum-over-members-blames-a-sound-replica.md)
+- [`ImmutableLog` hung its server, on a reducer that always ends](redux-trial-run-hangs-the-server.md)
 - [A refusal suggests queries that the same silence refuses](refusal-suggests-queries-that-the-same-silence-refuses.md)
 - [After 1,001 rejected events every load was a gap](rejected-events-make-every-load-a-gap.md)
 - [Rejecting every event passed for a fix just after a load](rejecting-all-still-fixes-a-loaded-room.md)
@@ -1302,6 +1441,7 @@
 - [The runbook says that a restart settles a crashed server](runbook-says-a-restart-settles-a-crashed-server.md)
 - [Two logs of one name were woven into one, and a healthy replica was blamed](second-node-log-of-a-name-blames-the-healthy-replica.md)
 - [Replicas whose Sets differed got `agree`](set-in-a-value-is-recorded-as-empty.md)
+- [A change through a shared default object left no gap](shared-default-object-is-called-a-drift.md)
 - [Two keys that hold one object got a drift named among equal replicas](shared-object-gets-a-drift-named.md)
 - [A deleted ShareDB document got a healthy room refused](sharedb-delete-refuses-a-healthy-room.md)
 - [A ShareDB document whose root is a list got a healthy server named](sharedb-list-blames-a-healthy-server.md)
@@ -1309,15 +1449,19 @@
 - [A Node snapshot missed a rejected event that came before its rejected parent](snapshot-misses-a-rejected-child.md)
 - [A snapshot spent a deferred event](snapshot-spends-a-deferred-event.md)
 - [A reducer that goes by the order of fields got the healthy replica blamed](sorted-fields-blame-the-healthy-replica.md)
+- [Watching for a class's members made `shift` slow](spied-list-makes-replay-quadratic.md)
 - [After a drift and a hash-only check, `state --key` reads the whole lineage](state-of-one-key-reads-the-whole-log-after-a-drift.md)
+- [A node that was stopped kept its records past the retention](stopped-node-keeps-records-past-retention.md)
 - [A stored instance or Date got an order split refused](stored-instance-or-date-refuses-an-order-split.md)
 - [A tenant's sweeper that goes back to eaa506e6 pages again](tenants-sweeper-that-goes-back-pages-again.md)
 - [Three rooms with drifts each got two answers](two-answers-to-one-room-of-drifts.md)
 - [A wrong rejection passed for right once another event had had its effect](two-late-rejections-agree-over-a-fault.md)
 - [Two rejected ids still split a healthy room](two-rejected-ids-still-split-a-healthy-room.md)
 - [An instance that was never converted cast doubt](unconverted-instance-casts-doubt.md)
+- [A field that was `undefined` got a sound replica blamed](undefined-field-blames-a-sound-replica.md)
 - [An event that never ended dropped every check, with no gap](unended-event-drops-every-check-with-no-gap.md)
 - [A bound before a failover names a parent that was in flight at a seal](until-before-a-failover-names-a-parent-in-flight.md)
+- [A Date that is never read gets an order split refused](unused-date-refuses-an-order-split.md)
 - [During an upgrade, `bisect` agreed once an old recorder was paused](upgrade-agrees-over-a-paused-old-recorder.md)
 - [During an upgrade, `bisect` agreed over a split that waited in an old recorder's spool](upgrade-agrees-over-an-old-recorders-spool.md)
 - [During an upgrade, a healthy replica that moved was named for `skipped`](upgrade-blames-and-pages-a-replica-that-moved.md)
@@ -1329,10 +1473,12 @@
 - [Yjs: in a CommonJS server, recording breaks the replicas' text, and a healthy event is blamed](yjs-commonjs-app-loses-text-and-is-blamed.md)
 - [`doc.destroy()` in an observer loses the last edit, and gives a false drift](yjs-destroy-in-an-observer-is-a-false-drift.md)
 - [An edit in an earlier `afterAllTransactions` listener gets a healthy event named](yjs-edit-in-an-earlier-listener-blames-a-healthy-event.md)
+- [A Yjs edit that only split an emoji got the next event blamed](yjs-edit-that-only-splits-an-emoji-blames-the-next-event.md)
 - [Yjs: events that arrive after `doc.destroy()` give a healthy room a split](yjs-event-after-destroy-is-a-false-split.md)
 - [Yjs: the hash doesn't cover where a tombstone lies, so an innocent event is named, or different documents agree](yjs-hash-misses-where-tombstones-lie.md)
 - [Yjs's hourly snapshot hid a change in place](yjs-hourly-snapshot-hides-a-drift-or-blames-the-loader.md)
 - [An object changed in place on a lone server gets `agree`, where the docs promised a `drift`](yjs-in-place-change-on-a-lone-server-is-never-reported.md)
+- [A Yjs log that opened during a backlog got no snapshot, and its room agreed over a split](yjs-log-that-opens-in-a-backlog-gets-agree-over-a-split.md)
 - [A Yjs list of members died with `record`](yjs-members-die-with-record.md)
 - [A Yjs log that had only listed its members stayed open](yjs-members-leave-a-log-open.md)
 - [Yjs: a 100 KB document with a long history of deletions kills the server that records it](yjs-much-rewritten-document-crashes-the-server.md)

@@ -4,6 +4,6 @@
 
 **How it shows.** PostgreSQL starts on a volume's snapshot. Later rows are gone, and nothing tells the recorders. If a row's server is silent and no node has its run, its room can get `agree`. The manual has a step for this.
 
-**Why it is open.** To the database such a start is a recovery from a crash, which loses no row. Its start time in the generation would cost every recorder the registry at each restart of the database. That becomes cheap once a recorder can promise anew without a restart, which needs the nodes' rolls to order a session's promises.
+**Why it is open.** To the database such a start is a recovery from a crash, which loses no row. Its start time in the generation would end this. But each restart of the database would then refuse closed rooms until an operator seals the old generation. That trade wasn't made.
 
 **Test.** `TestFilesThatArePutBackBeginANewGeneration` in `registry/postgres`, expected to fail.
