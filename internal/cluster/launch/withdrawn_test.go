@@ -17,8 +17,9 @@ func TestAKeptSkipIsWithdrawnOnceItsEventComes(t *testing.T) {
 	t.Parallel()
 	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 1})
 	applies := func(replica string, seqs ...int) (lines string) {
+		lines = fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"restore":{"cut":{},"state":{}},"time":"2020-01-01T00:00:00Z"}`+"\n", replica)
 		for i, seq := range seqs {
-			lines += fmt.Sprintf(`{"room":"r","replica":%q,"pos":%d,"id":"p:%d","payload":{"op":"add","key":"k%[3]d","n":1},"before":{"k%[3]d":null},"after":{"k%[3]d":{"count":1}},"time":"2020-01-01T00:00:00Z"}`+"\n", replica, i+1, seq)
+			lines += fmt.Sprintf(`{"room":"r","replica":%q,"pos":%d,"id":"p:%d","payload":{"op":"add","key":"k%[3]d","n":1},"before":{"k%[3]d":null},"after":{"k%[3]d":{"count":1}},"time":"2020-01-01T00:00:00Z"}`+"\n", replica, i+2, seq)
 		}
 		return lines
 	}
