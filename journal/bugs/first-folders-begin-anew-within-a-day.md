@@ -10,4 +10,4 @@
 
 **Test.** `TestAClientThatKnewTheClusterShowsThatItHasBegunAnew` in `internal/capture/node` fails without it. `TestNewAndEmptiedNodesFoundNoClusterAnew` guards against a false alarm.
 
-**Cost, and what is left.** Up to 17 bytes in a head's or a vouch's request, and one small file for each cluster and user. Until such a client calls, one that never met the cluster [can't tell](../proving-a-disk.md#what-no-program-can-tell). Always asking for `admin begin` would end that too, and break the released steps for a new cluster.
+**Cost, and what is left.** Up to 17 bytes in a head's or a vouch's request, and one small file for each cluster and user. Until such a client calls, one that never met the cluster [can't tell](../proving-a-disk.md#what-no-program-can-tell), which [is open](cluster-that-begins-anew-deceives-a-new-client.md). Always asking for `admin begin` would end that too, and break the released steps for a new cluster.

@@ -12,4 +12,4 @@
 
 **Test.** `TestARestartThatOneWitnessAloneConfirmsHidesNoSplit` in `internal/capture/node`, which got `agree` before. `TestAnOrdinaryRestartBesideADeadNodeIsAnswered` and `TestAnUnconfirmedRestartCostsOnlyWhatItMayHide` hold the cost down.
 
-**Cost, and what is left.** This past's twin, with no rollback, is refused too until the absent node returns or is given up. A rollback that misleads two witnesses at once still passes, and has an ordinary restart for its twin.
+**Cost, and what is left.** This past's twin, with no rollback, is refused too until the absent node returns or is given up. A rollback that misleads two witnesses at once [is open](rollback-that-misleads-two-witnesses.md), and has an ordinary restart for its twin.

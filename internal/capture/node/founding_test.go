@@ -63,6 +63,17 @@ func TestAClientThatKnewTheClusterShowsThatItHasBegunAnew(t *testing.T) {
 	}
 }
 
+func TestOpenBugAStrangerLearnsThatAClusterHasBegunAnew(t *testing.T) {
+	OpenBug(t, "cluster-that-begins-anew-deceives-a-new-client")
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("gone")
+		r.save(rec, "r", 1, 10, "x")
+		crash(rec)
+		r.beginAnew()
+		Equal(t, "it is told that the room doesn't exist", r.describe(r.client(r.admin), "r") == "no such room was found", false)
+	})
+}
+
 func TestNewAndEmptiedNodesFoundNoClusterAnew(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.expect("r", "no such room was found")

@@ -83,6 +83,26 @@ func TestARestartThatOneWitnessAloneConfirmsHidesNoSplit(t *testing.T) {
 	}
 }
 
+// The undone life runs on another machine, while the only peer that stays up is cut off.
+func TestOpenBugARollbackThatMisleadsTwoWitnessesHidesNoSplit(t *testing.T) {
+	OpenBug(t, "rollback-that-misleads-two-witnesses")
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		r.awaitWhole()
+		time.Sleep(20 * time.Second)
+		r.kill("n0")
+		memory := r.snapshotMemory("n0")
+		time.Sleep(time.Second)
+		r.cut("n2", "n0", "n1", "recorder")
+		r.restartBesideADeadNode(true, func() {
+			time.Sleep(20 * time.Second)
+			r.hosts["n0"].witness = memory
+			r.heal()
+		})
+		Equal(t, "it agrees", r.answer(r.reader) == "agree ", false)
+	})
+}
+
 // Limit: A rollback of a node's volume goes unseen beside a dead node only if it misleads two witnesses: the undone life ran
 // on another machine, or the dead node returned for just that life, and in both cases no other peer heard it. A report says whenever a node
 // has restarted while another is down. What to do: delete `data.wear` after restoring a volume.
