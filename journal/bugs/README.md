@@ -12,6 +12,7 @@
 - [A busy room that is shed can't be asked about (open)](busy-room-that-is-shed-cannot-be-asked-about.md)
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
+- [A cluster that begins anew deceives a client that never met it (open)](cluster-that-begins-anew-deceives-a-new-client.md)
 - [A shared Yjs client id is called a drift if the clashing text is deleted (open)](deleted-clash-of-a-client-id-is-called-a-drift.md)
 - [A dispute behind a dispute is only suspected (open)](dispute-behind-a-dispute-is-only-suspected.md)
 - [`expect` leaves no line in the access log (open)](expect-leaves-no-line-in-the-access-log.md)
@@ -43,6 +44,7 @@
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
+- [A rollback that misleads two witnesses passes for a restart (open)](rollback-that-misleads-two-witnesses.md)
 - [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
 - [A late run that begins inside a gap is dropped (open)](run-that-begins-inside-a-gap-is-dropped.md)
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
