@@ -54,6 +54,7 @@
 - [A suspect's group matches nothing (open)](suspects-group-matches-nothing.md)
 - [A sweeper dies under a limit on its data (open)](sweeper-dies-under-a-data-limit.md)
 - [A sweeper outgrows its memory on large values (open)](sweeper-outgrows-its-memory-on-large-values.md)
+- [After an unconfirmed restart, any silent registered server refuses rooms that began later (open)](unconfirmed-restart-disables-the-registry.md)
 - [An unheard run is refused as `earlier`, with no range (open)](unheard-run-is-refused-as-earlier-with-no-range.md)
 - [Acknowledgements that nobody reads keep every closed log (open)](unread-acknowledgements-keep-every-closed-log.md)
 - [An `--until` inside a partition replays all of it](until-inside-a-partition-replays-it-all.md)

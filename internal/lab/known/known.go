@@ -3,6 +3,7 @@ package known
 
 // scripts has, by an open bug's name in journal/bugs, the folder of a script that shows it.
 var scripts = map[string]string{
+	"unconfirmed-restart-disables-the-registry":        "changed-rolls/unconfirmed-restart-disables-the-registry",
 	"neighbour-pod-takes-the-spool-without-its-memory": "capture-leads/neighbour-pod-takes-the-spool-without-its-memory",
 	"reopening-a-log-often-lags-for-minutes":           "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 	"acks-lag-after-an-outage":                         "known/acks-lag-after-an-outage",
