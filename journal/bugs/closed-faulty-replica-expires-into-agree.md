@@ -12,4 +12,6 @@
 
 **Test.** `TestAClosedReplicaStillCountsOnceItHasExpired`.
 
-**Cost.** Such rooms' answers have a longer headline. A room that no sweeper saw gets the narrowed `agree`, and not the refusal. The refusal lasts until the replica returns, or a list drops it. Naming the others answers at once.
+**Cost.** Such rooms' answers have a longer headline. The refusal lasts until the replica returns, or a list drops it. Naming the others answers at once.
+
+**What is open.** A room that no sweeper saw, or whose marks are lost, gets the narrowed `agree` and not the refusal. `TestOpenBugAFaultyReplicaThatExpiredUnsweptIsNoAgreement` is expected to fail. To refuse it without refusing healthy rooms takes a record of which replica went on from an expired log.

@@ -8,6 +8,6 @@
 
 **Fix.** A dead recorder stays on the roll until its spool is sent, so the roll rules out the second. For the first, from level 4 the roll says whether a recorder is in its first session. If all the silent ones are, a run of another session is none of theirs.
 
-**What remains.** The room is still refused if the run's opening came out of the spool, and so names no session, or if a silent recorder has changed sessions.
+**What is open.** The room is still refused if the run's opening came out of the spool, and so names no session, or if a silent recorder has changed sessions. `TestOpenBugAKilledRunIsHeldByNoSilentServerThatHasChangedSessions` shows the second, and is expected to fail. The first is by reading: one try at it agreed.
 
 **Test.** `TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer`.

@@ -8,7 +8,7 @@
 
 **Fix.** `record` promises nothing before its first `open` line. A node never forgets a session's promise, so at the first log that begins without one it starts a new session, and never promises again.
 
-**What remains.** A writer that has opened every log so far, and first skips that while cut off from the nodes, can't tell them. The row that `record` then writes covers the log, unless the database is out of reach too.
+**What no fix can do.** A writer that has opened every log so far, and first skips that while cut off from the nodes, can't tell them. The row that `record` then writes covers the log, unless the database is out of reach too. Then the nodes and the registry have just what they would if it had loaded nothing (`TestAWriterThatSkipsAnOpeningOutOfAllReachLeavesTwoPastsOfOneRoom`).
 
 **Cost.** A server that has loaded no room yet bears on all rooms if it falls silent.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `seal --silent-for` spares a server whose registry is silent, and fails with the reason. A seal of one of its logs leaves it on the roll. A second seal, after the first has given the registry up, takes it. That write-off is stored as `Unread`, which no later reading accounts for, so reports keep their note.
 
-**What no fix can do.** Rows that are deleted before anyone has read them leave the nodes the same as none. So the manual allows it only after a seal that has read them.
+**What no fix can do.** Rows that are deleted before anyone has read them leave the nodes the same as none (`TestRowsThatAreDeletedUnreadLeaveTwoPastsOfOneRoom`). So the manual allows it only after a seal that has read them.
 
 **Cost.** With no server running, a dead one takes two seals.
 

@@ -121,3 +121,18 @@ func TestAClosedReplicaStillCountsOnceItHasExpired(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenBugAFaultyReplicaThatExpiredUnsweptIsNoAgreement(t *testing.T) {
+	OpenBug(t, "closed-faulty-replica-expires-into-agree")
+	p, a, b := newPlay()
+	closer := p.cast("c")
+	event := a.make("cold+1")
+	b.apply(event)
+	closer.botch(event, "cold+5")
+	run(60, "n+1", a, b)
+	src := p.capture()
+	for _, replica := range p.actors {
+		src.Expire(room, replica.name, 32)
+	}
+	Equal(t, "the room", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "expired")
+}
