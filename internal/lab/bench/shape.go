@@ -90,7 +90,7 @@ func (b BigRoom) config(now time.Time) (sim.Config, error) {
 		return sim.Config{}, errors.New("a room needs at least 10,000 events and three replicas")
 	}
 	p := plan{
-		Config: sim.Config{Room: b.Name, Seed: b.Seed, Replicas: b.Replicas, Origins: roomOrigins, Rate: weekRate, Keys: roomKeys},
+		Config: sim.Config{Room: b.Name, Seed: b.Seed, Replicas: b.Replicas, Origins: roomOrigins, Rate: weekRate, Keys: roomKeys, CheckFirst: true},
 		events: b.Events, random: rand.New(rand.NewPCG(b.Seed, 0)),
 	}
 	shapes[b.Shape](&p)

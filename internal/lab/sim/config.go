@@ -47,6 +47,7 @@ type Config struct {
 	Repeats float64 // the share of deliveries that come again and change nothing
 
 	CheckEvery uint64 // each replica checks its whole state after so many events; never
+	CheckFirst bool   // and after its first, which shows that its log began empty
 	Listed     bool   // restores and checks list the state, besides its hash
 	OwnHash    bool   // each event carries the product's own hash of the real state
 	// KeyHash, if set, is a key's term in the state hash, for a caller that records kv's values in another form.

@@ -298,7 +298,7 @@ func (n *network) deliver(r int, now time.Duration, e *event) {
 	if len(p.again) > 0 || n.config.Repeats > 0 {
 		n.redeliver(r, e)
 	}
-	if every := n.config.CheckEvery; every > 0 && p.clock.size()%every == 0 {
+	if every := n.config.CheckEvery; every > 0 && p.clock.size()%every == 0 || n.config.CheckFirst && p.clock.size() == 1 {
 		n.record(step{replica: r, action: check})
 	}
 	n.send(r, e.home, now)
