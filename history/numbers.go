@@ -115,11 +115,11 @@ func (r *Record) AsWritten() *Record { return r.spelt(canon.WholeFloat) }
 func (r *Record) WithSigns() *Record { return r.spelt(canon.Plain) }
 
 func (r *Record) spelt(wholeFloat canon.Spelling) *Record {
-	_, list := cutFloats(r.MarkedBuild())
+	rest, list := cutFloats(r.MarkedBuild())
 	if list == "" {
 		return r
 	}
-	spelt, floats, numbers := r.WithoutFloats(), strings.Fields(list), 0
+	spelt, floats, numbers := r.withBuild(rest), strings.Fields(list), 0
 	for _, input := range spelt.inputs() {
 		*input = canon.Spell(*input, func() (spelling canon.Spelling) {
 			if len(floats) > 0 && strings.TrimPrefix(floats[0], "-") == strconv.Itoa(numbers) {
@@ -135,17 +135,24 @@ func (r *Record) spelt(wholeFloat canon.Spelling) *Record {
 	return spelt
 }
 
-// WithoutFloats returns a canonical record with no mark of its floats, as releases up to v0.6 stored it.
-func (r *Record) WithoutFloats() *Record {
-	rest, floats := cutFloats(r.MarkedBuild())
-	if floats == "" {
+// WithoutNumberMarks returns a canonical record as releases up to v0.6 stored one with the same values. That is itself if it has none.
+func (r *Record) WithoutNumberMarks() *Record {
+	build, _ := ParseNumberMarks(r.MarkedBuild())
+	return r.withBuild(build)
+}
+
+func (r *Record) withBuild(build string) *Record {
+	if build == r.MarkedBuild() {
 		return r
 	}
-	bare := r.detached()
-	if bare.Extra.Build = rest; r.Kind == Event && !r.Extra.Whole && rest == "" && r.Extra.OwnHash == "" {
-		bare.Extra = nil
+	other := r.detached()
+	if other.Extra.Build = build; build == DefaultBuild {
+		other.Extra.Build = ""
 	}
-	return bare
+	if r.Kind == Event && !r.Extra.Whole && other.Extra.Build == "" && r.Extra.OwnHash == "" {
+		other.Extra = nil
+	}
+	return other
 }
 
 // detached returns a copy whose fields and keys may be replaced.

@@ -42,6 +42,6 @@ func FuzzSpellings(f *testing.F) {
 		r.MarkSpellings(given)
 		written := r.AsWritten()
 		Equal(t, "the inputs", [3]string{string(written.Payload), string(written.Changes[0].Before), string(written.Changes[1].Before)}, [3]string{string(want[0]), string(want[1]), string(want[2])})
-		Equal(t, "with no mark", r.WithoutFloats().Extra == nil, true)
+		Equal(t, "with no mark", r.WithoutNumberMarks().Extra == nil, true)
 	})
 }

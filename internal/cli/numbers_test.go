@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -144,4 +145,35 @@ func TestAReducerThatComparesBytesConvictsNobodyOnAnEscape(t *testing.T) {
 		}
 	}
 	captureOf(t, lines.String()).ask(reducer.Func("greatest", greatest), 0, "agree", "bisect", "r", "--exhaustive")
+}
+
+func TestAReducerOfWholeNumbersIsGivenThem(t *testing.T) {
+	adding := func(replica string, count int) string {
+		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"restore":{"cut":{},"state":{"k":{"count":0}}}}`+"\n"+
+			`{"room":"r","replica":%[1]q,"pos":2,"id":"u:1","payload":{"op":"add","key":"k","n":1},"before":{"k":{"count":-0.0}},"after":{"k":{"count":%d}}}`+"\n", replica, count)
+	}
+	captureOf(t, adding("a", 1)+adding("b", 1)).run("", 0, "reproduced", "compare")
+	captureOf(t, adding("a", 1)+adding("b", 2)).run("", 1, "b misapplied", "bisect", "r")
+
+	whole := func(replica, after string) string {
+		return fmt.Sprintf(`{"room":"r","replica":%q,"id":"u:1","payload":1.0,"whole":{"before":"0","after":%q,"state":"0"}}`+"\n", replica, after)
+	}
+	spelling := func(takesFloats bool) reducer.Reducer {
+		return reducer.Func("spelling", func(event reducer.Event, state reducer.State) error {
+			if !takesFloats && bytes.ContainsRune(event.Payload, '.') {
+				return errors.New("that is no index")
+			}
+			state.Set("*", Must(json.Marshal(string(event.Payload))))
+			state.Set("hash", state.Get("*"))
+			return nil
+		})
+	}
+	captureOf(t, whole("a", "1")+whole("b", "2")).ask(spelling(false), 1, "b misapplied", "bisect", "r")
+	captureOf(t, whole("a", "1.0")+whole("b", "1.0")).ask(spelling(true), 3, "refused", "compare")
+}
+
+func TestAPositionMayBeSentAgainOnceDecimalsAreSaidToBeExact(t *testing.T) {
+	for _, flags := range [][2][]string{{nil, {"--exact-decimals"}}, {{"--exact-decimals"}, nil}} {
+		captureOf(t, likes(1, 3), flags[0]...).run(likes(3, 6), 0, `"saved":6`, append([]string{"record"}, flags[1]...)...)
+	}
 }

@@ -8,6 +8,8 @@
 
 **Fix.** The recorder lists an input's negative zeros in a mark after the build, and a replay is given `-0.0` there. Hashes still have one zero, so that room is now `disputed`, with nobody blamed. [The decision](../numbers-that-records-mark.md) has the other ways.
 
+A model tester of this fix found that the built-in reducer then rejected a count of `-0` (X3). A keyed event that isn't taken with its signs is now given plain zeros: `TestAReducerOfWholeNumbersIsGivenThem`.
+
 **Cost.** An append looks for a minus sign in its inputs. Records that an earlier release stored have no signs, and can still be blamed so until they expire.
 
 **Tests.** `TestAReplayGetsTheSignOfAZero` in `internal/cli`, `TestRecordsKeepSignsAndExactDecimalsApart` in `recorder`, and `FuzzSpellings` in `history`.

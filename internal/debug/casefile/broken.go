@@ -34,7 +34,7 @@ func (c *Case) requireFault(ctx context.Context, r, broken reducer.Reducer, prov
 	shown, sides := t.showsFault()
 	proved.Replayed += t.replayer.Calls()
 	if !shown {
-		recheck.Fixed, recheck.Fix = nil, "the broken command doesn't show the case's fault, so nothing says that this reducer mends it: run it as the faulty replica did, with its build and its environment"
+		recheck.Fixed, recheck.Fix = nil, "the broken command doesn't show the case's fault, so nothing says that this reducer mends it: run it as the faulty replica did, with that build alone and its environment"
 	}
 	if t.err != nil || sides == nil {
 		return t.err
@@ -65,8 +65,12 @@ func (t *trial) showsFault() (shown bool, itsOwnFirst []*timeline.Entry) {
 		return sides[changed] && !sides[rejected], nil
 	case report.Disputed:
 		records := t.records(t.culprit.Evidence.Pair, t.culprit.ID, t.culprit.Positions)
-		if _, sides := t.compareRecords(records); sides[changed] || t.varies() {
+		_, sides := t.compareRecords(records)
+		goesByBuild := len(records) == 2 && records[0].Build() != records[1].Build() && !t.culprit.Nondeterministic
+		if t.varies() || sides[changed] && !goesByBuild {
 			return true, nil
+		} else if sides[changed] { // it gives each build's record, and so doesn't say which is wrong
+			return false, nil
 		} else if i := slices.IndexFunc(records, t.gives); i >= 0 && !t.culprit.Nondeterministic {
 			return true, slices.Concat(records[i:], records[:i])
 		}

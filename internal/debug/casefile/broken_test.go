@@ -156,3 +156,31 @@ func oneInEight(usual, rare rule) rule {
 		}
 	}
 }
+
+// disputeOfBuilds writes the case of one event, which v1 and v2 applied by their rules.
+func disputeOfBuilds(t *testing.T, v1, v2 rule) (*savedCase, reducer.Reducer) {
+	logs := [][]history.Record{logOf(v1, reducer.Map{}, "1"), logOf(v2, reducer.Map{}, "1")}
+	logs[0][0].Extra, logs[1][0].Extra = &history.Extra{Build: "v1"}, &history.Extra{Build: "v2"}
+	each := reducer.ByBuild{Default: v1.reducer(), Builds: map[string]reducer.Reducer{"v2": v2.reducer()}}
+	c, _ := roundTrip(t, load(t, logs), each)
+	return c, each
+}
+
+func TestABrokenCommandThatGivesBothSidesNamesNeitherAsWrong(t *testing.T) {
+	c, both := disputeOfBuilds(t, setsTo("1"), setsTo("2"))
+	c.broken = both
+	Equal(t, "a third outcome", c.fixedBy(t, setsTo("7")), "unknown")
+	Equal(t, "one side's", c.fixedBy(t, setsTo("2")), "unknown")
+}
+
+func TestTheFixOfADisputeMayKeepTheNewBuildsKey(t *testing.T) {
+	andLast := func(value string) rule {
+		return func(digit []byte, state reducer.State) {
+			state.Set("k", []byte(value))
+			state.Set("last", digit)
+		}
+	}
+	c, _ := disputeOfBuilds(t, setsTo("1"), andLast("2"))
+	Equal(t, "a fix", c.against(andLast("2")).fixedBy(t, andLast("1")), "true")
+	Equal(t, "none", c.against(andLast("2")).fixedBy(t, andLast("2")), "false")
+}

@@ -12,7 +12,8 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-// watched is a reducer that notes whether a replay reached a key that it wasn't given. It is for one goroutine.
+// watched is a reducer that notes whether a replay reached a key that it wasn't given. Repeats call it side by side,
+// and say nothing of keys, since each has only one record's. All else is for one goroutine.
 // A reducer that doesn't vouch for its keys could read another unseen. So the culprit's
 // events are replayed again beside all the keys that the case knows, and must do the same.
 type watched struct {
@@ -37,6 +38,9 @@ func watch(r reducer.Reducer, events [2]history.ID, earlier []*timeline.Entry) *
 }
 
 func (w *watched) Apply(event reducer.Event, keys []history.Change) error {
+	if event.Repeated {
+		return w.Reducer.Apply(event, keys)
+	}
 	var beyond, reached, confined bool
 	event.Beyond, event.Reached, event.Confined = &beyond, &reached, &confined
 	err := w.Reducer.Apply(event, keys)

@@ -364,7 +364,12 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 	if reach != nil && reach.spelling != nil {
 		return reach.spelling.apply(r, event, keys)
 	} else if signs := signsOf(e, keys); signs != nil {
-		return signs.apply(r, event, keys)
+		given := slices.Clone(keys)
+		if understood, err := signs.apply(r, event, keys); understood {
+			return true, err
+		}
+		r.calls.Add(1) // a writer may print as floats what its reducer takes as whole numbers
+		copy(keys, given)
 	}
 	return r.apply(event, keys)
 }
@@ -380,7 +385,7 @@ func eventOf(e *timeline.Entry) reducer.Event {
 	build, isExact := history.ParseNumberMarks(e.MarkedBuild())
 	event := reducer.Event{ID: e.ID, Payload: e.Payload, Build: build, Exact: isExact}
 	if e.Whole() {
-		event.Payload = e.AsWritten().Payload
+		event.Payload = e.WithSigns().Payload
 	}
 	return event
 }

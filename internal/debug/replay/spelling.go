@@ -65,6 +65,25 @@ func departsFrom(x, y Result) bool {
 	return x.Status != Rejected && (x.Status != y.Status || !slices.EqualFunc(x.After, y.After, func(v, w Value) bool { return bytes.Equal(v.Seen, w.Seen) }))
 }
 
+// wholeDependsOnFloats reports whether an event gives another hash with the floats that its own record says it had.
+func (r *Replayer) wholeDependsOnFloats(e *timeline.Entry, s *wholeState, gave Value) bool {
+	if !e.HasFloats() {
+		return false
+	}
+	written := e.AsWritten()
+	text, known, _ := r.text(s) // the replay that gave an outcome has met any error
+	if written.Extra.Snapshot != nil {
+		text, known = written.Extra.Snapshot, true
+	}
+	if !known {
+		return true
+	}
+	keys := []history.Change{{Key: history.WholeKey}, {Key: HashKey}}
+	understood, _ := r.call(e, keys, &reach{spelling: &spelling{payload: written.Payload, before: [][]byte{text, nil}}}) // one that fails takes no floats
+	hash, _ := canonical(e.ID, canon.Usual, keys[1].After)
+	return understood && !bytes.Equal(hash, gave.Seen)
+}
+
 // runSpelt is runKeyed with the inputs in another spelling, unless that is the same.
 func (r *Replayer) runSpelt(asked Result, payload []byte, spell func(key string, value []byte) []byte) (_ Result, wasRun bool, _ error) {
 	e := asked.Record

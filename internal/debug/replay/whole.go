@@ -155,7 +155,7 @@ func (r *Replayer) resolve(v Value) (*wholeState, error) {
 			path = append(path, e)
 		}
 		if e.Whole() && e.Extra.Snapshot != nil {
-			s = &wholeState{text: e.AsWritten().Extra.Snapshot}
+			s = &wholeState{text: e.WithSigns().Extra.Snapshot}
 		} else if text, lent := r.lent[placeOf(e)]; lent {
 			s = &wholeState{text: text}
 		}
@@ -209,6 +209,9 @@ func (r *Replayer) follow(e *timeline.Entry, s *wholeState) (o outcome, err erro
 			o.left = o.gave.whole
 		} else if e.Changed() {
 			o.left = nil
+		}
+		if o.gave.Status == Sure && o.left != o.gave.whole && r.wholeDependsOnFloats(e, s, o.gave) {
+			o.gave = Value{Status: Unsure}
 		}
 		if r.shelf.ordered && o.gave.Status == Sure && o.left != o.gave.whole {
 			if depends, err := r.wholeDependsOnOrder(e, s); err != nil {

@@ -3,6 +3,8 @@ package known
 
 // scripts has, by an open bug's name in journal/bugs, the folder of a script that shows it.
 var scripts = map[string]string{
+	"upgrade-leaves-a-silent-registry":                 "changed-rolls/upgrade-leaves-a-silent-registry",
+	"old-recorder-vouches-for-a-lost-generation":       "changed-rolls/old-recorder-vouches-for-a-lost-generation",
 	"unconfirmed-restart-disables-the-registry":        "changed-rolls/unconfirmed-restart-disables-the-registry",
 	"neighbour-pod-takes-the-spool-without-its-memory": "capture-leads/neighbour-pod-takes-the-spool-without-its-memory",
 	"reopening-a-log-often-lags-for-minutes":           "stalls/each-load-costs-the-nodes-by-all-earlier-ones",

@@ -22,7 +22,7 @@ func (w *writer) mayBeHeld(pos history.Pos) bool {
 type comparison struct {
 	protocol.CompareRequest
 	tags, ends []uint64                // of each entry, and the offset after it
-	plain      map[int]protocol.Digest // by index, of each record that has a mark of floats, as it is without
+	plain      map[int]protocol.Digest // by index, of each record that has marks of its numbers, as it is without
 }
 
 func (r *reader) comparison(w *writer) (c comparison) {
@@ -39,7 +39,7 @@ func (r *reader) comparison(w *writer) (c comparison) {
 		if content := r.decode(w, pos, &e); content != nil {
 			c.From, c.Filling, c.Digests = pos-history.Pos(n), pos > w.progress.Pos, append(c.Digests, protocol.DigestOf(content))
 			c.tags, c.ends, size = append(c.tags, e.tag), append(c.ends, e.end), size+len(content)
-			plain := r.record.WithoutFloats()
+			plain := r.record.WithoutNumberMarks()
 			if plain != &r.record {
 				c.plain[n] = protocol.DigestOf(plain.AppendContent(nil))
 			}
@@ -65,7 +65,7 @@ func (w *writer) compareWithSaved(c *comparison) (protocol.CompareReply, error) 
 	}
 	p := w.log.recorder.pump
 	reply, err := p.link.Compare(p.ctx, c.CompareRequest)
-	if _, hasFloats := c.plain[reply.Same]; err == nil && hasFloats && !reply.InGap {
+	if _, isMarked := c.plain[reply.Same]; err == nil && isMarked && !reply.InGap {
 		return c.comparePlain(p, reply)
 	}
 	for i := reply.Expired; err == nil && w.recall != nil && !c.Filling && i < min(reply.Same, len(c.Digests)); i++ {
