@@ -94,7 +94,7 @@ func digest(keys []history.Change, err error) history.StateHash {
 	return sum
 }
 
-// Examiner is a reducer that can add its latest calls to an exam. It is for one goroutine.
+// Examiner is a reducer that can add its latest calls to an exam. It is for one goroutine, but for repeats, which it leaves out.
 type Examiner struct {
 	reducer.Reducer
 	Exam   *Exam
@@ -107,7 +107,7 @@ type Examiner struct {
 // Apply implements reducer.Reducer.
 func (x *Examiner) Apply(event reducer.Event, keys []history.Change) error {
 	err := x.Reducer.Apply(event, keys)
-	if len(x.recent)+len(x.Exam.Calls) < examCalls {
+	if !event.Repeated && len(x.recent)+len(x.Exam.Calls) < examCalls {
 		event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Others = nil, nil, nil, nil, nil, nil, nil
 		x.recent = append(x.recent, Call{Event: event, Before: slices.Clone(keys), Result: digest(keys, err)})
 	}
