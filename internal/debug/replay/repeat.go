@@ -86,7 +86,13 @@ func (r *Replayer) repeat(e *timeline.Entry, keys []history.Change, deadline tim
 	for first := 0; first < Repeats && (first == 0 || deadline.IsZero() || time.Now().Before(deadline)); first += round {
 		var replays sync.WaitGroup
 		for i := first; i < first+round; i++ {
-			replays.Go(func() { outcomes[i], failures[i] = r.outcomeOf(e, slices.Clone(keys)) })
+			replays.Go(func() {
+				var said reach
+				if outcomes[i], failures[i] = r.outcomeOf(e, slices.Clone(keys), &said); said.beyond && failures[i] == nil {
+					// A command says so too when it gives up, as after a pause. That is no outcome unless it comes again.
+					outcomes[i], failures[i] = r.outcomeOf(e, slices.Clone(keys), new(reach))
+				}
+			})
 		}
 		replays.Wait()
 		for i := first; i < first+round; i++ {
@@ -100,10 +106,10 @@ func (r *Replayer) repeat(e *timeline.Entry, keys []history.Change, deadline tim
 
 // outcomeOf is the digest of one call of the reducer, and zero for a rejection. Of a whole state only the product's hash counts.
 // No held state is used, since all of those may lie in one process.
-func (r *Replayer) outcomeOf(e *timeline.Entry, keys []history.Change) (history.StateHash, error) {
+func (r *Replayer) outcomeOf(e *timeline.Entry, keys []history.Change, said *reach) (history.StateHash, error) {
 	r.Count(1)
 	repeating := &Replayer{memory: r.memory, repeats: true}
-	if understood, err := repeating.call(e, keys, new(reach)); !understood {
+	if understood, err := repeating.call(e, keys, said); !understood {
 		return history.StateHash{}, err
 	}
 	if e.Whole() {

@@ -170,3 +170,27 @@ func TestASlowReducerGetsAllItsRepeatsBeforeAReplicaIsBlamed(t *testing.T) {
 		wantNobodyBlamed(t, p, p.reducer())
 	})
 }
+
+// givingUpOnce answers one repeat as a command does that has run out of time: with no change, and no claim to know the outcome.
+type givingUpOnce struct {
+	reducer.Reducer
+	repeats atomic.Int64
+	at      int64
+}
+
+func (g *givingUpOnce) Apply(event reducer.Event, keys []history.Change) error {
+	if event.Repeated && g.repeats.Add(1) == g.at {
+		*event.Beyond = true
+		return nil
+	}
+	return g.Reducer.Apply(event, keys)
+}
+
+func TestARepeatThatIsGivenUpIsNoSecondOutcome(t *testing.T) {
+	p, a, b := newTossingPlay()
+	b.botch(a.make("x+1"), "x+2")
+	for at := range int64(12) {
+		c := ask(t, p.capture(), verdict.Query{Reducer: &givingUpOnce{Reducer: p.reducer(), at: at + 1}}).Culprit
+		Equal(t, "the culprit", fmt.Sprint(c.Kind, " ", c.Replica, " ", c.Evidence.Replays), "misapplied b 64")
+	}
+}
