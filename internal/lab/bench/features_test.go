@@ -37,7 +37,7 @@ func TestEachFeatureShowsInTheRecordsOnlyIfChosen(t *testing.T) {
 				for name, shows := range map[string]bool{
 					"batches":    bytes.Contains(r.Payload, []byte(`"op":"batch"`)),
 					"repeats":    r.Kind == history.Event && seen[r.ID],
-					"checks":     r.Kind == history.Check && len(r.Extra.Cut) == 0, // a snapshot's has a cut
+					"checks":     r.Kind == history.Check && len(r.Extra.Cut) == 0 && r.Pos > 2, // every log has a first, and a snapshot's has a cut
 					"moves":      r.Kind == history.Restore,
 					"own-hashes": r.Extra != nil && r.Extra.OwnHash != "",
 					stateKeys:    slices.ContainsFunc(r.Changes, func(c history.Change) bool { return !bytes.Contains(r.Payload, []byte(c.Key)) }),
