@@ -36,7 +36,10 @@ type clocks struct {
 func openClocks(s *store.Store, wall func() time.Time) *clocks {
 	c := &clocks{store: s, wall: wall, turn: wait.NewTurn()}
 	if found, err := meta.Load[leads](s, meta.Clocks); err == nil && len(found.Peers) > 0 && meta.Save(s, meta.Clocks, leads{}) == nil {
-		c.atStop = found
+		// A release that knows of no leads may have run since, and have dated records by a clock that lacked an earlier stop.
+		if (found.Wall - s.LastLead()).Abs() <= 2*clockTolerance {
+			c.atStop = found
+		}
 	}
 	return c
 }

@@ -16,8 +16,9 @@ import (
 // time between two runs has to come from the wall clock, and little of it counts
 // unless the node learns better (Store.CountStop).
 type clock struct {
-	began, steady time.Time // at the start: the monotonic clock, and this one
-	lastUsed      time.Time // see Store.LastUsed
+	began, steady time.Time     // at the start: the monotonic clock, and this one
+	lastUsed      time.Time     // see Store.LastUsed
+	lastLead      time.Duration // see Store.LastLead
 	saved         atomic.Int64
 	skipped       atomic.Int64 // how much more of the last stop counts than did at the start
 
@@ -36,6 +37,9 @@ func (s *Store) Now() time.Time { return s.clock.now() }
 
 // LastUsed returns the wall clock's last reading in the store as it was found, or the zero Time.
 func (s *Store) LastUsed() time.Time { return s.clock.lastUsed }
+
+// LastLead returns how far that reading was ahead of the store's own clock. Every release keeps both.
+func (s *Store) LastLead() time.Duration { return s.clock.lastLead }
 
 func (c *clock) now() time.Time { return c.steady.Add(c.uptime() + time.Duration(c.skipped.Load())) }
 
@@ -93,6 +97,7 @@ func (s *Store) startClock() error {
 	if saved != nil {
 		in := field.NewReader(saved)
 		steady, s.clock.lastUsed = time.Unix(0, int64(in.Uint())), time.Unix(0, int64(in.Uint()))
+		s.clock.lastLead = s.clock.lastUsed.Sub(steady)
 	}
 	if s.options.Clock != nil {
 		s.clock.steady = s.options.Clock()
