@@ -244,3 +244,22 @@ func TestNoReaderAnswersByLuck(t *testing.T) {
 	err := inspect.Replay(log, 1, log.End, replay.New(unlucky), func(*timeline.Entry, history.StateHash) error { return nil })
 	Equal(t, "replay refuses", errors.Is(err, replay.ErrVaries), true)
 }
+
+// fickleOnce is fickle for one event.
+type fickleOnce struct {
+	fickle
+	id history.ID
+}
+
+func (f fickleOnce) Apply(e reducer.Event, keys []history.Change) error {
+	if e.ID != f.id {
+		return f.Reducer.Apply(e, keys)
+	}
+	return f.fickle.Apply(e, keys)
+}
+
+func TestOpenBugAnEventOutsideTheSampleDoesNotPassByLuck(t *testing.T) {
+	OpenBug(t, "compare-passes-an-unsampled-event-by-luck")
+	lucky := fickleOnce{fickle{calls: new(atomic.Int64), isLucky: true}, history.ID{Origin: "a", Seq: 2}}
+	Equal(t, "the outcome", compareAll(t, roomOf(likes(1, 320)), lucky)[0].Outcome, compare.Differs)
+}
