@@ -8,7 +8,7 @@
 
 **Fix.** Nodes tell each other their stores' clocks. Each notes how far the wall clock and each peer are ahead of its own. After a start it counts as much more of the stop as both the wall clock and some peer have gained, so two clocks must be wrong together to expire anything early. It does so only until it takes its first record, which would otherwise age too.
 
-**It first lost records,** as a model tester showed on real processes. Nodes that were down, went back to v0.6 and were upgraded again found the leads from before the stop, which that release leaves alone. They aged its records by that stop, and deleted them early. Leads now count only if they fit the last readings of the two clocks, which every release stores.
+**It first lost records,** as a model tester showed on real processes. Nodes that were down, went back to v0.6 and were upgraded again found the leads from before the stop, which that release leaves alone. They aged its records by that stop, and deleted them early. Leads now count only if they fit the last readings of the two clocks, which every release stores. The same tester lost records by a kill just after a long stop, since the leads could reach the disk before the clock that had skipped. The index now gets that clock first.
 
 **Cost.** One more flush of the index at a start. After a long stop, the replayed records become blocks before the node votes.
 

@@ -97,3 +97,20 @@ func TestAStopBeforeALifeOfAnOlderReleaseAgesNoRecordOfThat(t *testing.T) {
 		Equal(t, "held", r.holds("n2", "new"), 10)
 	})
 }
+
+func TestAKillJustAfterALongStopAgesNoNewRecord(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.recordAndShelve()
+		r.kill("n2")
+		time.Sleep(2 * retention)
+		r.start("n2")
+		r.awaitReady("n2")
+		r.save(r.recorder("web"), "new", 1, 10, "x")
+		time.Sleep(100 * time.Millisecond)
+		Check(r.hosts["n2"].node.Store().SyncMeta())
+		r.kill("n2")
+		r.start("n2")
+		time.Sleep(retention - time.Minute)
+		Equal(t, "old and new records", [2]int{r.holds("n2", "r"), r.holds("n2", "new")}, [2]int{0, 10})
+	})
+}

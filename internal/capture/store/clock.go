@@ -55,9 +55,13 @@ func (s *Store) CountStop(longer time.Duration) {
 	}
 	_ = s.Flush(s.calls.closing) // so that what was replayed is dated before the stop. If that fails, it only stays longer.
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	if !c.isPinned.Load() {
 		c.skipped.Store(max(int64(longer), c.skipped.Load()))
+	}
+	c.mu.Unlock()
+	if s.calls.enter() == nil { // so that whatever the index is told from now on is never durable without it
+		defer s.calls.leave()
+		_ = s.health.Fail(s.saveClock())
 	}
 }
 
