@@ -165,7 +165,7 @@ func verifyRooms(ctx context.Context, w io.Writer, src source.Source, rooms []st
 	var records uint64
 	var flaws int
 	if len(rooms) > 1 { // so that a silent recorder costs one wait
-		if src, _, err = source.TakeCensus(ctx, src, time.Now()); err != nil {
+		if src, _, err = source.TakeCensus(ctx, src, "", time.Now()); err != nil {
 			return false, err
 		}
 	}

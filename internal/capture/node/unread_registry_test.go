@@ -156,3 +156,45 @@ func TestAServerIsNotSealedBeforeItsRowsAreRead(t *testing.T) {
 		})
 	}
 }
+
+func TestARegistryThatIsGivenUpLeavesASkipInDoubtOnlyWhereNoOtherIsRead(t *testing.T) {
+	for how, want := range map[string]string{"for a new generation": "skipped u:2 on b", "by another tenant": "skipped u:2 on b", "for good": "refused"} {
+		withProduct(t, func(p *product) {
+			tenant := p.tenant("other/")
+			defer crash(tenant)
+			options := recorder.Options{Name: "home", Registry: p.table, OnWarning: func(error) {}}
+			if how == "by another tenant" {
+				options.Registry = nil
+			}
+			home := p.hostWith(options)
+			twinPasts["a brief skip"].play(p, home, nil, func(func()) {})
+			time.Sleep(15 * time.Second)
+			switch how {
+			case "for a new generation":
+				p.table.Recreate()
+			case "by another tenant":
+				Check(tenant.Close(p.soon()))
+			default:
+				p.table.Set(0, true)
+			}
+			time.Sleep(30 * time.Second)
+			p.sealGone(p.reader)
+			time.Sleep(15 * time.Second)
+			p.expectBare("once it is given up "+how, want)
+		})
+	}
+}
+
+func TestATenantsRegistryLeavesNoRoomUnlistedOutsideItsPrefix(t *testing.T) {
+	withProduct(t, func(p *product) {
+		tenant := p.tenant("a/")
+		time.Sleep(5 * time.Second)
+		Check(tenant.Close(p.soon()))
+		time.Sleep(15 * time.Second)
+		for prefix, want := range map[string]bool{"": true, "a/": true, "a/b": true, "b/": false} {
+			_, unlisted, err := p.reader.TakeCensus(p.soon(), prefix, time.Now())
+			Check(err)
+			Equal(p.T, fmt.Sprintf("rooms may be unlisted under %q", prefix), unlisted != nil, want)
+		}
+	})
+}

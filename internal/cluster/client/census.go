@@ -28,20 +28,22 @@ type census struct {
 const anyRoom = "-"
 
 // TakeCensus implements source.CensusTaker.
-func (c *Client) TakeCensus(ctx context.Context, since time.Time) (_ source.Source, unlisted, err error) {
+func (c *Client) TakeCensus(ctx context.Context, prefix string, since time.Time) (_ source.Source, unlisted, err error) {
 	s := &census{Client: c, began: time.Now()}
 	if s.owing, err = c.musterEverywhere(ctx, source.Now); err != nil {
 		return nil, nil, err
 	}
-	return s, cmp.Or(s.unlistedByTheSilent(ctx), s.unlistedByARestore(ctx, since)), ctx.Err()
+	return s, cmp.Or(s.unlistedByTheSilent(ctx, prefix), s.unlistedByARestore(ctx, since)), ctx.Err()
 }
 
-// unlistedByTheSilent says who may hold a room that no node knows, for longer than capture may lag.
-func (s *census) unlistedByTheSilent(ctx context.Context) error {
+// unlistedByTheSilent says who may hold a room with some prefix that no node knows, for longer than capture may lag.
+func (s *census) unlistedByTheSilent(ctx context.Context, prefix string) error {
 	if s.owing.isNothing() {
 		return nil
 	}
 	lately, err := s.musterEverywhere(ctx, source.Lately)
+	liesElsewhere := func(e protocol.Enrolled) bool { return !e.About.Scope.MayMeet(prefix) }
+	lately.registered, lately.registries = slices.DeleteFunc(lately.registered, liesElsewhere), slices.DeleteFunc(lately.registries, liesElsewhere)
 	silent := source.NameRecorders(source.ErrUnheard, append(lately.labels, labels(lately.registered)...))
 	if err != nil || lately.anyUnregistered() {
 		return cmp.Or(err, silent)

@@ -16,6 +16,9 @@ func ScopeOf(prefix cluster.Prefix) Scope {
 	return Scope{len(prefix), DigestOfRoom(string(prefix))}
 }
 
+// MayMeet reports whether some room may have both the scope's prefix and another. A digest doesn't tell what a longer one begins with.
+func (s Scope) MayMeet(prefix string) bool { return s.Bytes > len(prefix) || s.Covers(prefix) }
+
 // Covers reports whether a room has the prefix.
 func (s Scope) Covers(room string) bool {
 	return s.Bytes <= 0 || s.Bytes <= len(room) && DigestOfRoom(room[:s.Bytes]) == s.Digest

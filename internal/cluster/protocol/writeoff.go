@@ -33,6 +33,8 @@ type WriteOff struct {
 	Restored bool     `cbor:",omitempty"` // it is that of a Restore, and so of any recorder
 	// Accounted says that the nodes have a run for each Row of its registry, so it has lost none elsewhere.
 	Accounted bool `cbor:",omitempty"`
+	// Scope has the only rooms that it bears on.
+	Scope Scope `cbor:",omitzero"`
 }
 
 // MaxNameBytes limits a recorder's name. Any host's name fits.

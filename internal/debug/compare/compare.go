@@ -93,7 +93,7 @@ func Rooms(ctx context.Context, src source.Source, q Query, yield func(Result) e
 	defer working.Wait()
 	ctx, stop := context.WithCancelCause(source.InBulk(ctx))
 	defer stop(nil)
-	src, unlisted, err := source.TakeCensus(ctx, src, q.Since.Time)
+	src, unlisted, err := source.TakeCensus(ctx, src, q.Prefix, q.Since.Time)
 	if err != nil {
 		return Work{}, err
 	}

@@ -23,5 +23,7 @@ var scripts = map[string]string{
 	"expect-takes-a-listed-path-and-matches-nothing":   "reports/expect-takes-a-listed-path-and-matches-nothing",
 	"expect-leaves-no-line-in-the-access-log":          "upkeep/expect-leaves-no-line-in-the-access-log",
 	"unheard-run-is-refused-as-earlier-with-no-range":  "shifts/unheard-run-is-refused-as-earlier-with-no-range",
+	"registered-server-with-no-room-yet-refuses-all":   "changed-rolls/registered-server-with-no-room-yet-refuses-all",
+	"new-generation-strands-a-dead-server":             "changed-rolls/new-generation-strands-a-dead-server",
 	"longer-retention-that-overflows-is-not-refused":   "tending/longer-retention-that-overflows-is-not-refused",
 }

@@ -57,7 +57,7 @@ func (r *Roll) WriteOffs(ctx context.Context) []protocol.WriteOff {
 	byKilled := map[bool][]protocol.WriteOff{}
 	for id, s := range r.sessions {
 		if s.writtenOff() {
-			w := protocol.WriteOff{Lapse: s.lapse, Killed: s.hungUp, Accounted: s.accounted, Recorder: protocol.Recorder{Session: id, Name: s.seat.Name}}
+			w := protocol.WriteOff{Lapse: s.lapse, Killed: s.hungUp, Accounted: s.accounted, Scope: s.seat.Scope, Recorder: protocol.Recorder{Session: id, Name: s.seat.Name}}
 			byKilled[s.hungUp] = append(byKilled[s.hungUp], w)
 		}
 	}
@@ -74,7 +74,7 @@ func foldOldest(all []protocol.WriteOff) []protocol.WriteOff {
 		return cmp.Or(cmp.Compare(b.Through, a.Through), slices.Compare(a.Recorder.Session[:], b.Recorder.Session[:]))
 	})
 	folded := &all[mostWriteOffs]
-	folded.Recorder = protocol.Recorder{}
+	folded.Recorder, folded.Scope = protocol.Recorder{}, protocol.Scope{}
 	for _, w := range all[mostWriteOffs:] {
 		folded.From, folded.Accounted = min(folded.From, w.From), folded.Accounted && w.Accounted
 	}
