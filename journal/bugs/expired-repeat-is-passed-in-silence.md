@@ -1,6 +1,6 @@
 # A repeat of an expired record is passed in silence, if later ones are the same (open)
 
-**Found by** a schedule of `TestCrowdedSchedules`, in simulation only.
+**Found by** a schedule of `TestCrowdedSchedules`, in simulation only. Seed 7000000788 shows the same with a saved record that expired while all disks were full.
 
 **How it shows.** One node took a record alone, and let it expire while the disks were full. A second recorder then gave that record and the nine after it again. `Saved` passed all ten, with no `ErrExpired`, and the first couldn't be read.
 
