@@ -175,3 +175,21 @@ func TestLoadersAtOneCutWithNoFromFindTheirSourceWhateverTheirNames(t *testing.T
 		p.want(t, "drift [unit] between [0 1]", verdict.Query{Replicas: names})
 	}
 }
+
+// The logs open at different events, so their sources are guesses. None bears on a load that differs from the check which it names.
+func TestALoadThatDiffersFromItsNamedCheckRestsOnNoOlderLink(t *testing.T) {
+	p, a, b := newPlay()
+	run(3, "k+1", a, b)
+	beginCapture(a)
+	a.log("restore", "hash")
+	run(2, "k+1", a, b)
+	beginCapture(b)
+	b.log("restore", "hash")
+	run(5, "n+1", a, b)
+	checkAll(a, b)
+	d := p.cast("d")
+	d.restores(b, "k=99", "hash", true)
+	run(5, "n+1", a, b, d)
+	checkAll(a, b, d)
+	p.wantEverywhere(t, "drift on d [] between [0 1]", b, d)
+}
