@@ -6,7 +6,7 @@
 
 **Cause.** Healing goes by a key's whole value.
 
-**Fix.** A listed split no longer lasts once all the keys that keep its incidents open differ only at expected paths. A mend's label doesn't count for that.
+**Fix.** A listed split no longer lasts once all the keys that keep its incidents open differ only at expected paths. A mend's label doesn't count for that. [That went too far](expectation-lists-a-lasting-skip-as-healed.md), and was narrowed.
 
 **Test.** `TestAFaultThatIsOverwrittenLastsNoLongerForAnExpectedDifference`.
 

@@ -83,9 +83,10 @@ func (r *lister) leavesOnlyWhatIsExpected(found *finding.Finding) bool {
 		}
 		rules := r.Expected.Where(func(rule expected.Rule) bool {
 			ranIt := func(at history.Place) bool { return r.Describer.RunningBuildAt(at) == rule.Build }
-			return ranIt(s.At[0]) != ranIt(s.At[1]) || r.began(s.Incident, rule.Build)
+			return ranIt(s.At[0]) != ranIt(s.At[1])
 		})
-		return len(rules) == 0 || slices.ContainsFunc(s.Incident.Damage, func(key string) bool {
+		mayRemain := func(split *judge.Split) bool { return r.mayRemainAt(rules, split) }
+		return len(rules) == 0 || slices.ContainsFunc(s.Incident.Splits, mayRemain) || slices.ContainsFunc(s.Incident.Damage, func(key string) bool {
 			m := masking{r, key, rules}
 			last, err := m.lastMatch(s.Incident, ends)
 			return err != nil || last[0] == nil || last[1] == nil || !m.leaveAsExpected(last)
@@ -93,6 +94,29 @@ func (r *lister) leavesOnlyWhatIsExpected(found *finding.Finding) bool {
 	}
 	isOpen := func(s finding.Sighting) bool { return !s.Incident.Healed() }
 	return len(r.Expected) > 0 && slices.ContainsFunc(found.Sightings, isOpen) && !slices.ContainsFunc(found.Sightings, differsOtherwise)
+}
+
+// mayRemainAt reports whether what differs at some rules' paths may be a fault's own damage. It can't be where they
+// excuse a split, or would have if its two outcomes hadn't differed elsewhere too. They excuse no skip or duplicate.
+func (r *lister) mayRemainAt(rules expected.Set, split *judge.Split) bool {
+	if found := r.BySplit[split]; found != nil && r.ruleFor(found) != nil {
+		return false
+	} else if split.Kind != judge.Misapplied && split.Kind != judge.Disputed {
+		return true
+	}
+	var records [2]*timeline.Entry
+	for side, at := range split.At {
+		e, err := r.Retained(at)
+		if err != nil || e == nil || e.ID != split.ID || e.Whole() {
+			return true
+		}
+		records[side] = e
+	}
+	x, y := records[0], records[1]
+	_, wholly := rules.Explain(outcomesOf(x.Record, y.Record)...)
+	return wholly || slices.ContainsFunc(rules, func(rule expected.Rule) bool {
+		return x.Log.GivenAt(x).After(rule.Until) || (x.Build() == rule.Build) == (y.Build() == rule.Build)
+	})
 }
 
 // expectedBuildsIn returns the builds of the rules that explain some of an incident's splits.

@@ -324,3 +324,26 @@ func TestAFaultThatIsOverwrittenLastsNoLongerForAnExpectedDifference(t *testing.
 		Equal(t, "it lasts", splits[0].Healed == report.Unhealed, !isOverwritten)
 	}
 }
+
+func TestASkipOrDuplicateAtAnExpectedPathLasts(t *testing.T) {
+	for kind, times := range map[report.Kind]int{report.Skipped: 0, report.Duplicate: 2} {
+		p, a, b := newPlay()
+		run(3, "n+1", a, b)
+		event := a.make("n+1")
+		for range times {
+			b.apply(event)
+		}
+		run(4, "n+1", a, b)
+		for _, record := range b.records {
+			record["reducer"] = "v2"
+		}
+		src := p.capture()
+		s := visit.NewSweeper(src, src, p.reducer())
+		s.Expected = func(context.Context, string) (expected.Set, error) {
+			return expected.Set{{Build: "v2", Path: "n", Until: time.Now().Add(time.Hour)}}, nil
+		}
+		split := sweep(t, s).Splits[0]
+		Equal(t, "the kind", split.Kind, kind)
+		Equal(t, "its healing", split.Healed, report.Unhealed)
+	}
+}
