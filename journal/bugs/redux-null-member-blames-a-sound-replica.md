@@ -12,4 +12,6 @@
 
 **Cost.** One more run for such an event. A reducer that tells `null` from absent gets gaps. One that never ends without its nulls stalls the server for 0.5 s, until that has happened three times in a row. By reading, Immer then no longer freezes its results in that process.
 
+That bound [has since changed](redux-slow-events-leave-gaps-in-every-room-for-good.md).
+
 **Not chosen.** A value of its own for `null` would make such rooms agree, but changes the state's hash: each would drift at the upgrade. A gap for every null member would end the verdicts of reducers that follow the manual.

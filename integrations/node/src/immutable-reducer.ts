@@ -1,5 +1,6 @@
 import type { Readable, Writable } from "node:stream";
 import { within } from "./bounded.js";
+import { Mixture } from "./dates.js";
 import type { AnyReducer, ImmutableReducer } from "./ending.js";
 import { withoutUndefined } from "./form.js";
 import { ImmutableReplay, type Outcome, type Variation } from "./immutable-replay.js";
@@ -15,7 +16,7 @@ interface Request {
 }
 
 /** A replay gets only the JSON of what these stand for. */
-const disguises = [datesMark, instancesMark, conversionsMark, sharingMark];
+const disguises = [instancesMark, conversionsMark, sharingMark];
 
 /** Has `compare` and `rebuild` ask again, with the whole state. */
 const unwatched = `,"unwatched":true`;
@@ -43,8 +44,11 @@ function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = 
   const isDisguised = disguises.some((mark) => build.includes(mark));
   const bare = withoutUndefined(form);
   const goesByUndefined = () => bare && !replay.endAlike(outcome, new ImmutableReplay(layout, reducer, payload, before, bare).run());
-  const varies = () => variations(layout, replay, outcome, build).some((variation) => !replay.endAlike(outcome, replay.run(variation)));
-  if (isDisguised || goesByUndefined() || varies()) return guess(after) + unwatched;
+  const others = variations(layout, replay, outcome, build);
+  const varies = (again: ImmutableReplay, ways: Variation[]) => ways.some((way) => !replay.endAlike(outcome, again.run(way)));
+  const texts = new Mixture(() => false);
+  const readsDate = () => build.includes(datesMark) && (varies(new ImmutableReplay(layout, reducer, payload, before, form, texts), [{}, ...others]) || texts.read.size > 0);
+  if (isDisguised || goesByUndefined() || varies(replay, others) || readsDate()) return guess(after) + unwatched;
   if (outcome.thrown?.error instanceof Rejected) return `${member("rejected", outcome.thrown.error.message)},"threw":true${reach}`;
   return `"after":${after},"beyond":false${outcome.thrown ? `,"threw":true` : ""}${reach}`;
 }

@@ -1,4 +1,5 @@
 // Runs an immutable reducer on the keys that a record gives. It is given nothing else: a look at any other ends the run.
+import type { Mixture } from "./dates.js";
 import { endingOf, type AnyReducer, type Ending } from "./ending.js";
 import { isSameJSON, toJSON } from "./json.js";
 import { allKey, own, put, restKey, wholeKey, type Branch, type Layout, type Part } from "./layout.js";
@@ -29,6 +30,7 @@ export class ImmutableReplay {
   readonly #reducer: AnyReducer;
   readonly #before: Branch;
   readonly #form: string[];
+  readonly #mixture: Mixture | undefined;
   /** The action, the rest and each part. */
   readonly #recorded: unknown[];
   /** Runs share a copy of them, so that it is made, and frozen by Immer, only once. */
@@ -36,14 +38,25 @@ export class ImmutableReplay {
   /** The JSON of that copy. */
   readonly #asGiven: string;
 
-  constructor(layout: Layout, reducer: AnyReducer, payload: unknown, before: Branch, form: string[]) {
+  /** A mixture is told which dates its runs read. */
+  constructor(layout: Layout, reducer: AnyReducer, payload: unknown, before: Branch, form: string[], mixture?: Mixture) {
     this.#layout = layout;
     this.#reducer = reducer;
     this.#before = before;
     this.#form = form;
+    this.#mixture = mixture;
     this.#recorded = [payload, ...layout.group(before)];
-    this.#inputs = inForm(this.#recorded, form);
+    this.#inputs = this.#newInputs();
     this.#asGiven = JSON.stringify(this.#inputs);
+  }
+
+  #newInputs(): unknown[] {
+    const [payload, ...values] = inForm(this.#recorded, this.#form);
+    if (!this.#mixture) return [payload, ...values];
+    const inputs = { payload, before: values as unknown as Branch };
+    this.#mixture.disguise(inputs);
+    freeze(inputs); // or Immer would, and so read every date
+    return [inputs.payload, ...values];
   }
 
   /** Reports whether all of a part is given. */
@@ -66,8 +79,10 @@ export class ImmutableReplay {
     };
     try {
       const recorded = new Map(layout.parts.map((part) => [part, this.#valueOf(part)]));
+      if (this.#mixture) this.#mixture.isListening = true; // a date that is copied here counts as read
       const given = new Map(layout.parts.map((part) => [part, this.#give(part, variation, needMore)]));
       const { next, thrown } = endingOf(this.#reducer, layout.join(structuredClone(rest), (part) => given.get(part)), action);
+      if (this.#mixture) this.#mixture.isListening = false;
       const wasChanged = this.#renewIfChanged();
       const after = new Map<string, string>();
       const restJSON = toJSON(layout.rest(next));
@@ -88,7 +103,7 @@ export class ImmutableReplay {
   /** A faulty reducer may change a value in place. It reports whether one has. */
   #renewIfChanged(): boolean {
     const isChanged = JSON.stringify(this.#inputs) !== this.#asGiven;
-    if (isChanged) this.#inputs = inForm(this.#recorded, this.#form);
+    if (isChanged) this.#inputs = this.#newInputs();
     return isChanged;
   }
 
@@ -113,6 +128,10 @@ export class ImmutableReplay {
       if (name === undefined || !(Object.hasOwn(this.#before, part.name + name) || isInherited(members, name))) needMore();
     });
   }
+}
+
+function freeze(value: unknown): void {
+  if (typeof value === "object" && value !== null) Object.values(Object.freeze(value)).forEach(freeze);
 }
 
 function noteMembers(after: Map<string, string>, part: Part, was: Branch, is: Branch, mayBeChangedInPlace: boolean): void {

@@ -1,4 +1,5 @@
-import { within } from "./bounded.js";
+import { Patience } from "./bounded.js";
+import { Copier, isAlike } from "./copies.js";
 import { endingOf, type AnyReducer, type Ending, type ImmutableReducer } from "./ending.js";
 import { ImmutableReplay } from "./immutable-replay.js";
 import { isOrdinary, toJSON } from "./json.js";
@@ -51,6 +52,7 @@ class TreeView<Tree> extends View {
 /** A log for a state that each event replaces, as under Redux or Immer. */
 export class ImmutableLog<Tree> extends Log {
   readonly #view: TreeView<Tree>;
+  readonly #patience = new Patience();
 
   /** It throws if `keys` is malformed. */
   constructor(recorder: Recorder, options: ImmutableLogOptions<Tree>) {
@@ -70,7 +72,7 @@ export class ImmutableLog<Tree> extends Log {
     view.during = { tree: state };
     try {
       this.track(event, (tracked) => {
-        const listing = new Listing(view, tracked, state, reducer as AnyReducer, event.payload);
+        const listing = new Listing(view, tracked, state, reducer as AnyReducer, event.payload, this.#patience);
         orGap(tracked, () => { listing.begin(); });
         const ending = endingOf(reducer as AnyReducer, state, event.payload);
         orGap(tracked, () => { listing.end(ending); });
@@ -92,13 +94,6 @@ function orGap(tracked: TrackedState<unknown>, step: () => void): void {
   }
 }
 
-/** How long a reducer may take without a collection's null members. */
-const patienceMs = 500;
-
-/** How often in a row each has taken longer. Once may be a pause of the process, but after a few times it isn't tried so again. */
-const timeouts = new WeakMap<AnyReducer, number>();
-const maxTimeouts = 3;
-
 /** Lists an event's keys. The view has the earlier tree meanwhile. */
 class Listing {
   /** The parts that are listed as a whole. */
@@ -106,6 +101,7 @@ class Listing {
   #trial: Trial | undefined;
   /** A collection in which the event may have met a null member. */
   #withNull: Part | undefined;
+  readonly #began = performance.now();
 
   constructor(
     readonly view: TreeView<unknown>,
@@ -113,6 +109,7 @@ class Listing {
     readonly state: unknown,
     readonly reducer: AnyReducer,
     readonly action: unknown,
+    readonly patience: Patience,
   ) {}
 
   /** It comes before the real run, in which a faulty reducer may change those values in place. */
@@ -159,12 +156,21 @@ class Listing {
     tracked.metNulls = true;
     const payload = toJSON(this.action);
     const replay = new ImmutableReplay(layout, reducer, JSON.parse(payload), JSON.parse(tracked.before()) as Branch, tracked.disguised.form);
-    const earlier = timeouts.get(reducer) ?? 0;
-    const ended = earlier < maxTimeouts ? within(patienceMs, () => replay.run()) : undefined;
-    timeouts.set(reducer, ended ? 0 : earlier + 1);
     const after = new Map(tracked.keys().map((key) => [key, toJSON(layout.get(next, key))]));
-    if (replay.endAlike({ after, thrown }, ended?.result)) return;
-    throw new Error(`the event can't be replayed without the null members of ${JSON.stringify(`${part.name}*`)}, which a record has as absent: delete them, or use false`);
+    // The record has a date as a text, on which a replay may fail for that reason alone.
+    const endsAlike = () => replay.endAlike({ after, thrown }, replay.run()) || (tracked.disguised.dates && this.#endsAlikeOnOwnValues({ next, thrown }));
+    const ended = this.patience.run(performance.now() - this.#began, endsAlike);
+    if (ended?.result) return;
+    const why = ended ? "the event can't be replayed" : "the room's events take too long to replay";
+    throw new Error(`${why} without the null members of ${JSON.stringify(`${part.name}*`)}, which a record has as absent: delete them, or use false`);
+  }
+
+  /** Runs the reducer on a copy of the replica's own state, less its null members. */
+  #endsAlikeOnOwnValues({ next, thrown }: Ending): boolean {
+    if (!this.#trial || !this.tracked.isUnchanged()) return false; // it has no true copy, or was changed in place
+    const [{ layout }, copier] = [this.view, new Copier()];
+    const ending = endingOf(this.reducer, copier.copy(layout.withoutNulls(this.state)), copier.copy(this.action));
+    return !thrown === !ending.thrown && isAlike(layout.withoutNulls(next), layout.withoutNulls(ending.next));
   }
 }
 

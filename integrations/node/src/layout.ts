@@ -110,6 +110,12 @@ export class Layout {
     return mapBelow(tree, this.#trunk);
   }
 
+  /** Gives a tree like another, less the members that a record has as absent. */
+  withoutNulls(tree: unknown): unknown {
+    const present = (members: Branch) => Object.fromEntries(Object.entries(members).filter(([name]) => !isNullMember(members, name)));
+    return this.map(tree, (part) => (part.isCollection ? present(this.at(tree, part)) : this.at(tree, part)), (other) => other);
+  }
+
   /** Gives the rest, and then each part, as far as some values by key have them. */
   group(values: Branch): unknown[] {
     const collections = new Map(this.parts.filter((part) => part.isCollection).map((part): [Part | undefined, Branch] => [part, {}]));

@@ -11,7 +11,7 @@ import { configureStore, createEntityAdapter, createSlice, type UnknownAction } 
 import { produce } from "immer";
 import { ImmutableLog, Recorder, Rejected, serveImmutableReducer, stateFromKeys, type ImmutableReducer } from "../src/index.js";
 import { actions, keys, newRoot, spreading, toolkit, type Reduce, type Root } from "./board.js";
-import { folder, newRoom, program, startCluster } from "./rig.js";
+import { folder, newRoom, openBug, program, startCluster } from "./rig.js";
 import { keys as stepKeys, reducer as stepper, type Step } from "./steps.js";
 
 interface Line {
@@ -172,6 +172,72 @@ test("the host's reducer is given only what the replica holds", () => {
   });
   spied({ seats }, ["seats.*"], leave).play(0);
   assert.deepEqual(new Set(seen), new Set(["2,5"]));
+});
+
+type Cards = Record<string, { votes: number; due?: { getTime(): number } } | null>;
+const onCards = <Action>(change: (cards: Cards, action: Action) => unknown) => (state: { cards: Cards }, action: Action) => produce(state, ({ cards }) => { change(cards, action); });
+const immerFreezes = (): boolean => Object.isFrozen(produce({ n: 0 }, (other) => { other.n++; }));
+
+test("slow events beside a null member leave no gap, and leave Immer as it was", () => {
+  const reducer = onCards((cards, ms: number) => {
+    for (const end = Date.now() + ms; Date.now() < end; );
+    cards.b = { votes: ms };
+  });
+  const { play, errors } = spied<{ cards: Cards }>({ cards: { a: null } }, ["cards.*"], reducer);
+  assert.deepEqual([[601, 602, 603, 0].map((ms) => play(ms).gap ?? false), errors, immerFreezes()], [[false, false, false, false], [], true]);
+});
+
+test("a reducer that never ends without its null members is given a rest, in that room alone", (t) => {
+  let runsWithout = 0;
+  const reducer = (state: { cards: Cards }, seeks: boolean) => {
+    if (state.cards.a === undefined) runsWithout++;
+    while (seeks && state.cards.a !== null);
+    return state;
+  };
+  const open = () => spied<{ cards: Cards }>({ cards: { a: null } }, ["cards.*"], reducer);
+  const stuck = open();
+  assert.deepEqual([Array.from({ length: 5 }, () => stuck.play(true).gap), runsWithout], [[true, true, true, true, true], 3]);
+  assert.equal(open().play(false).gap, undefined);
+  const later = performance.now() + 61_000;
+  t.mock.method(performance, "now", () => later);
+  assert.equal(stuck.play(false).id, "x:6");
+});
+
+const isGapBeside = (due: { getTime(): number }, more: (cards: Cards) => number): boolean => {
+  const reducer = onCards((cards) => (cards.b = { votes: (cards.b?.due?.getTime() ?? 0) + more(cards) }));
+  return spied<{ cards: Cards }>({ cards: { a: null, b: { votes: 0, due } } }, ["cards.*"], reducer).play(null).gap ?? false;
+};
+
+test("a date beside a null member is a gap only if the member matters", () => {
+  assert.deepEqual([() => 0, (cards: Cards) => Object.keys(cards).length].map((more) => isGapBeside(new Date(5), more)), [false, true]);
+  const inPlace = (state: { cards: Cards }) => (state.cards.a === null && Object.assign(state.cards.b ?? {}, { votes: 1 }), state);
+  assert.ok(spied<{ cards: Cards }>({ cards: { a: null, b: { votes: 0, due: new Date(5) } } }, ["cards.*"], inPlace).play(null).gap);
+});
+
+test("an instance beside a null member that doesn't matter is no gap", openBug("redux-null-member-beside-a-date-leaves-a-gap"), () => {
+  assert.equal(isGapBeside(Object.create({ getTime: () => 5 }) as Date, () => 0), false);
+});
+
+test("a replay beside dates is a guess only if it reads one", async () => {
+  const cases: [(cards: Cards) => number | undefined, boolean][] = [
+    [() => 1, false],
+    [(cards) => Object.values(cards).reduce((sum, card) => sum + (card?.votes ?? 0), 0), false],
+    [(cards) => cards.c3?.due?.getTime(), true],
+    [(cards) => Number(typeof cards.c3?.due === typeof cards.c4?.due), true],
+    [(cards) => Object.values(cards).filter((card) => card?.due instanceof Date).length, true],
+    [(cards) => JSON.stringify(cards.c3).length, true],
+  ];
+  for (const [votes, isGuess] of cases) {
+    const reducer = onCards((cards) => Object.assign(cards.plain ?? {}, { votes: votes(cards) }));
+    const cards = { plain: { votes: 0 }, ...Object.fromEntries(Array.from({ length: 20 }, (_, n) => [`c${n}`, { votes: -1, due: new Date(n) }])) };
+    const [answer] = await replay(reducer, ["cards.*"], [spied<{ cards: Cards }>({ cards }, ["cards.*"], reducer).play(null)]);
+    assert.equal(answer?.beyond, isGuess, String(votes));
+  }
+});
+
+test("a reducer that never ends without its null members leaves Immer as it was", openBug("redux-broken-off-replay-turns-off-immers-freezing"), () => {
+  spied<{ cards: Cards }>({ cards: { a: null } }, ["cards.*"], onCards((cards) => { while (cards.a !== null); })).play(null);
+  assert.ok(immerFreezes());
 });
 
 test("a null member is a gap only if the event comes out otherwise without it", () => {
