@@ -2,9 +2,11 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -262,4 +264,115 @@ func TestOpenBugAnEventOutsideTheSampleDoesNotPassByLuck(t *testing.T) {
 	OpenBug(t, "compare-passes-an-unsampled-event-by-luck")
 	lucky := fickleOnce{fickle{calls: new(atomic.Int64), isLucky: true}, history.ID{Origin: "a", Seq: 2}}
 	Equal(t, "the outcome", compareAll(t, roomOf(likes(1, 320)), lucky)[0].Outcome, compare.Differs)
+}
+
+// counted gives the lines of a log, from their own fields.
+func counted(replica string, records ...string) (text string) {
+	for i, fields := range records {
+		text += fmt.Sprintf(`{"room":"r","replica":%q,"pos":%d,%s}`+"\n", replica, i+1, fields)
+	}
+	return text
+}
+
+// adds gives the fields of an event that adds one to k.
+func adds(id string, before, after int) string {
+	return fmt.Sprintf(`"id":%q,"payload":{"key":"k","n":1,"op":"add"},"before":{"k":{"count":%d}},"after":{"k":{"count":%d}}`, id, before, after)
+}
+
+func ignores(id string) string {
+	return fmt.Sprintf(`"id":%q,"payload":{"key":"k","n":1,"op":"add"},"before":{"k":{"count":50}},"after":{"k":{"count":50}}`, id)
+}
+
+func states(kind string, through, count int, otherKeys string) string {
+	cut := fmt.Sprintf(`"u":%d`, through)
+	if through == 0 {
+		cut = ""
+	}
+	return fmt.Sprintf(`%q:{"cut":{%s},"state":{"k":{"count":%d}%s}}`, kind, cut, count, otherKeys)
+}
+
+func TestARebuildOfARoomThatHadStateBeforeItsLogs(t *testing.T) {
+	idle := `"id":"u:3","payload":{"key":"k","n":0,"op":"add"},"before":{"k":{"count":50}},"after":{"k":{"count":50}}`
+	for name, c := range map[string]struct{ room, want string }{
+		"an event that may be a repeat": {counted("b", ignores("u:9"), adds("u:10", 50, 51), states("check", 10, 51, "")), "may have had it before its log began"},
+		"one that changes nothing":      {counted("b", idle, states("check", 5, 50, "")), `{"cut":{"u":5},"state":{"k":{"count":50}}}`},
+		"a check in place of a restore": {counted("b", states("check", 0, 50, ""), adds("u:1", 50, 51)), `"state":{"k":{"count":51}}`},
+		"unequal openings at two cuts": {
+			counted("a", states("restore", 10, 50, ""), adds("u:11", 50, 51)) + counted("b", states("restore", 11, 51, `,"l":9`), adds("u:12", 51, 52)),
+			`"b" opens with another state`,
+		},
+	} {
+		if got := rebuilt(t, roomOf(c.room), "b", kv.Reducer{}); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+	mayRepeat := roomOf(counted("b", ignores("u:9"), adds("u:10", 50, 51), states("check", 10, 51, "")))
+	Equal(t, "compare, of an event that may be a repeat", compareAll(t, mayRepeat, kv.Reducer{})[0].Outcome, compare.Refused)
+}
+
+func TestARebuildSinceAMendKeepsIt(t *testing.T) {
+	at := func(second int, fields string) string {
+		return fmt.Sprintf(`"time":"2027-01-01T00:00:%02dZ",%s`, second, fields)
+	}
+	mended := states("restore", 1, 1, "")
+	room := counted("a", at(1, states("restore", 0, 0, "")), at(2, adds("u:1", 0, 7)), at(3, mended), at(4, states("check", 1, 1, ""))) +
+		counted("b", at(20, mended), at(21, adds("u:2", 1, 9)))
+	newShell(t, roomOf(room)).expect(`rebuild r b --since 2027-01-01T00:00:10Z => 0 "count":2}`)
+}
+
+// needy is kv, but needs the key l. Its outcome goes by that value's order of fields.
+type needy struct{ kv.Reducer }
+
+func (n needy) Apply(e reducer.Event, keys []history.Change) error {
+	at := slices.IndexFunc(keys, func(c history.Change) bool { return c.Key == "l" })
+	if e.Ordered != nil {
+		*e.Ordered = true
+	}
+	switch {
+	case at < 0 && e.Others != nil:
+		*e.Beyond, *e.Others = true, []string{"l"}
+	case at >= 0 && bytes.HasPrefix(keys[at].Before, []byte(`{"a"`)):
+		return n.Reducer.Apply(e, keys[:at])
+	}
+	return nil
+}
+
+func TestAFetchedKeyHasNoKnownOrderOfFields(t *testing.T) {
+	room := roomOf(counted("b", states("restore", 0, 50, `,"l":{"z":1,"a":2}`), adds("u:1", 50, 51)))
+	Equal(t, "compare", compareAll(t, room, needy{})[0].Outcome, compare.Refused)
+	Equal(t, "rebuild refuses", strings.Contains(rebuilt(t, room, "b", needy{}), "order of fields"), true)
+}
+
+func TestAnIgnoredRepeatNeedsNoKeys(t *testing.T) {
+	hashOnly := fmt.Sprintf(`"restore":{"cut":{"u":3},"hash":"%s"}`, history.KeyHash("k", []byte(`{"count":50}`)))
+	Equal(t, "compare", compareAll(t, roomOf(counted("b", hashOnly, ignores("u:3"))), needy{})[0].Outcome, compare.Reproduced)
+}
+
+// thrower leaves a whole state as it was.
+type thrower struct{ appender }
+
+func (r thrower) Apply(e reducer.Event, keys []history.Change) error {
+	if e.Payload = []byte(`""`); e.Threw != nil {
+		*e.Threw = true
+	}
+	return r.appender.Apply(e, keys)
+}
+
+func TestARebuildOfAWholeStateEndsAtAThrow(t *testing.T) {
+	room := roomOf(counted("b", `"restore":{"cut":{},"whole":{"hash":"p","state":"p"}}`, `"id":"u:1","payload":"q","whole":{"before":"p","after":"pq"}`))
+	Equal(t, "it refuses", strings.Contains(rebuilt(t, room, "b", thrower{}), "the reducer throws"), true)
+}
+
+// excerpt passes for an export that was given --since.
+type excerpt struct{ source.Source }
+
+func (x excerpt) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := x.Source.Head(ctx, room)
+	head.Window = &source.Window{Since: source.Bound{Replica: "b", Pos: 8}}
+	return head, err
+}
+
+func TestWhatAnExportLeavesOutIsNotTakenForSound(t *testing.T) {
+	room := newCounters("b: x1-2 x3! x4-9 check expire=4")
+	newShell(t, excerpt{room}).expect(`rebuild r b => 3 expired`)
 }

@@ -1,11 +1,13 @@
-# A fetched key loses its order of fields (open)
+# A fetched key was replayed with sorted fields
 
-**Found by** a model tester of the readers' fixes (X84).
+**Found by:** a model tester of the readers
 
-**How it shows.** A bad build of a Node `Log` has lost a check that goes by a value's order of fields. `compare` says `reproduced`, and `rebuild` keeps the damage.
+**How it showed:** A fix read the first field of a key that no record of the event listed. `compare` said `reproduced` of a damaged room, and `rebuild` kept the damage.
 
-**Cause,** by reading. The event's mark has no order for a key that its record doesn't list, and other orders are tried only if the outcome departs from the record.
+**Cause:** A record has the order only of its own values, and other orders were tried only if a replay departed from it.
 
-**Tried.** Nothing yet.
+**Fix:** A replay that has fetched an object by name is tried in two other orders, and is unknown if they matter.
 
-**Test.** The script `changed-readers/fetched-key-loses-its-order-of-fields`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Test:** `TestAFetchedKeyHasNoKnownOrderOfFields` in `internal/cli`.
+
+**Cost:** Up to three more calls for such an event. An outcome that only a third order changes is still missed.

@@ -1,11 +1,11 @@
-# `rebuild` of a bounded export keeps the damage (open)
+# `rebuild` of a bounded export kept the damage
 
-**Found by** a model tester of the readers' fixes (X88).
+**Found by:** a model tester of the readers
 
-**How it shows.** The damage precedes an export's `--since`. `rebuild --local` prints the damaged state, with a note that its start is taken to be sound. Its source prints the right one.
+**How it showed:** The file gave a damaged state with a note, and its source the right one.
 
-**Cause,** by reading. What the export left out reads as expired, which a rebuild with no bound excuses.
+**Cause:** What an export leaves out reads as expired, which `rebuild` excuses if it has no bound.
 
-**Tried.** Nothing yet.
+**Fix:** It doesn't in a file that was exported with `--since`.
 
-**Test.** The script `changed-readers/rebuild-of-a-bounded-export-keeps-the-damage`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Test:** `TestWhatAnExportLeavesOutIsNotTakenForSound` in `internal/cli`.

@@ -1,11 +1,11 @@
-# `rebuild` passes over a throw in a whole state (open)
+# `rebuild` went past a throw in a whole state
 
-**Found by** a model tester of the readers' fixes (X89).
+**Found by:** a model tester of the readers
 
-**How it shows.** The fix throws on an event, and answers `after` with `"threw":true`. `rebuild` exits 0 with a state that lacks the event, and a cut that claims it.
+**How it showed:** It printed a state that lacked an event, with a cut that claimed it.
 
-**Cause,** by reading. A whole state's replay looks at `threw` only beside a rejection.
+**Cause:** `threw` was read only beside a rejection.
 
-**Tried.** Nothing yet.
+**Fix:** `rebuild` refuses a throw, unless that leaves what the record has.
 
-**Test.** The script `changed-readers/rebuild-passes-over-a-throw-in-a-whole-state`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Test:** `TestARebuildOfAWholeStateEndsAtAThrow` in `internal/cli`.

@@ -173,8 +173,12 @@ func (x *examination) decide(log *timeline.Log, doubts []doubt) error {
 			return err
 		}
 		found, err := x.replay(e, d.wants, &held)
-		if found.verdict == replay.Wrong && !e.Changed() && err == nil {
-			if stood, err = progressBefore(e, stood); err == nil {
+		if found.verdict != replay.Right && !e.Changed() && err == nil {
+			switch stood, err = progressBefore(e, stood); {
+			case err != nil:
+			case stood.Cut.Has(e.Dot):
+				found.verdict = replay.Right
+			case found.verdict == replay.Wrong:
 				found.why = errMayBeRepeat
 				found.verdict, err = x.judgeIgnored(e, stood)
 			}
@@ -243,12 +247,9 @@ func progressBefore(e *timeline.Entry, earlier *history.Progress) (*history.Prog
 	return e.Log.Advance(earlier, e.Pos-1)
 }
 
-// judgeIgnored is for an event that a replica ignored, though the reducer would have applied it. That is right of a repeat.
+// judgeIgnored is for an event outside its cut that a replica ignored, though the reducer would have applied it. It may still be a repeat.
 func (x *examination) judgeIgnored(e *timeline.Entry, before *history.Progress) (replay.Verdict, error) {
-	switch {
-	case before.Cut.Has(e.Dot):
-		return replay.Right, nil
-	case before.Gapped:
+	if before.Gapped {
 		return replay.Unknown, nil
 	}
 	forest, err := x.forest()
@@ -258,7 +259,8 @@ func (x *examination) judgeIgnored(e *timeline.Entry, before *history.Progress) 
 	x.deciding.Lock()
 	defer x.deciding.Unlock()
 	root := forest.At(history.Place{Replica: e.Log.Replica, Pos: e.Pos}).Root()
-	if err := forest.ProbeStart(root); err != nil || root.Attached && before.Cut.Reaches(e.Dot) { // it may have had the event before its log began
+	isOriginsFirst := !before.Cut.Reaches(history.Dot{Origin: e.Dot.Origin, Seq: 1})
+	if err := forest.ProbeStart(root); err != nil || root.Attached && (isOriginsFirst || before.Cut.Reaches(e.Dot)) { // it may have had the event before its log began
 		return replay.Unknown, err
 	}
 	return replay.Wrong, nil

@@ -49,7 +49,7 @@ func startKeyed(p *path, r *replay.Replayer) (*keyed, error) {
 // addsUp holds an inferred start against its hash, since a later record may give a key that had drifted by then.
 // A log that began in a running room has no hash of all its keys before its first check.
 func (k *keyed) addsUp(p *path) (bool, error) {
-	if !p.root.Attached {
+	if !p.root.Attached && !p.opensWithList {
 		stood, err := p.progressAt(p.start)
 		return err == nil && !stood.Blind && sumOf(k.hashes()) == stood.State, err
 	}

@@ -26,6 +26,8 @@ type path struct {
 	isVouched bool
 	// startsAtExpiry says that it hasn't, and that the records which led there have expired.
 	startsAtExpiry bool
+	// opensWithList says that the path's first record is its log's, and a check that lists some keys.
+	opensWithList bool
 }
 
 // leg is one life of a lineage, as far as the lineage goes in it. One with no source follows the place that stands in for that.
@@ -83,7 +85,15 @@ func findPath(room *timeline.Room, q Query) (*path, error) {
 	if err := p.chooseStart(bounds); err != nil {
 		return nil, err
 	}
-	return p, p.requireWhole(bounds)
+	if err := p.requireWhole(bounds); err != nil || p.start.Pos > 0 || p.legs[0].through == 0 {
+		return p, err
+	}
+	first, err := p.legs[0].Log.At(1)
+	if err != nil {
+		return nil, err
+	}
+	p.opensWithList = first.Kind == history.Check && first.Extra.Listed && len(first.Changes) > 0
+	return p, nil
 }
 
 // trace finds the legs, and fails unless the cut at their end is known.
@@ -135,8 +145,8 @@ func (p *path) chooseStart(bounds *scope.Range) error {
 			p.start, p.legs, p.isVouched = l.Place(first-1), p.legs[i:], true
 		case i > 0: // its restore lies in the range, and may have spoilt what it loaded
 			p.start, p.legs, p.isVouched = p.legs[i-1].Place(p.legs[i-1].through), p.legs[i-1:], true
-		default: // so does the root's, which only a position can vouch for
-			p.isVouched = bounds.Since.Replica == l.Log.Replica && bounds.Since.Pos == l.Base
+		default: // so does the root's, which only a position or an earlier load of it can vouch for
+			p.isVouched = p.isVouched || bounds.Since.Replica == l.Log.Replica && bounds.Since.Pos == l.Base
 		}
 		return nil
 	}
@@ -196,7 +206,8 @@ func (p *path) roots() (roots []*lineage.Life, _ error) {
 // excuses reports whether the caller has chosen to begin after some records that led to a root. With no bound, that is after those that have expired.
 func (p *path) excuses(bounds *scope.Range, root *lineage.Life, m source.Missing) (bool, error) {
 	if bounds.Since.IsZero() {
-		return m.Reason == source.Expired, nil
+		window := p.forest.Room.Head().Window // what an export has left out only reads as expired
+		return m.Reason == source.Expired && (window == nil || window.Since.IsZero()), nil
 	} else if bounds.Since.Replica == root.Log.Replica && bounds.Since.Pos >= root.FirstRecord() {
 		return true, nil
 	}

@@ -71,6 +71,11 @@ type rebuilder struct {
 	firstBuild string
 	drifts     *drifts
 	departures int
+	// startIsTaken says that the start isn't empty, that no record leads to it, and that the caller has named no position.
+	startIsTaken bool
+	// mayRepeat has the origins of which a log that began in a running room has only ignored events so far.
+	// It may have had those before it began. Once a record has stated the cut, it is nil.
+	mayRepeat map[uint32]bool
 }
 
 // Replica rebuilds the state that a replica has now, or had at its close.
@@ -105,12 +110,13 @@ func (r *rebuilder) requireSoundStart(covered *verdict.Coverage) error {
 			}
 		}
 	}
-	if r.isVouched || r.root.Start == timeline.Born && !r.root.Attached {
+	if r.isVouched || r.root.Start == timeline.Born && !r.root.Attached && !r.opensWithList {
 		return nil
 	}
 	if first, err := r.root.First(); err != nil {
 		return err
-	} else if r.root.Blind() || first.State != (history.StateHash{}) {
+	} else if r.root.Blind() || r.opensWithList || first.State != (history.StateHash{}) {
+		r.startIsTaken = r.Since.Replica == ""
 		r.Notes = append(r.Notes, fmt.Sprintf("no saved record leads to the state at position %d of replica %q, so it is taken to be sound", r.start.Pos, r.start.Replica))
 	}
 	return r.requireUnrefuted(r.Replayer)
@@ -167,6 +173,9 @@ func (r *rebuilder) begin() error {
 		return err
 	}
 	r.From, r.applied, r.drifts = r.start, stood.Cut.Clone(), newDrifts(r.state.hashes(), whole)
+	if r.root.Attached {
+		r.mayRepeat = map[uint32]bool{}
+	}
 	return nil
 }
 
@@ -174,6 +183,7 @@ func (r *rebuilder) begin() error {
 func (r *rebuilder) take(records []*timeline.Entry) error {
 	var events []*timeline.Entry
 	var changedLoad *timeline.Entry
+	isDoubtful := map[*timeline.Entry]bool{}
 	for _, e := range records {
 		if r.drifts.take(e) && e.Kind == history.Restore {
 			changedLoad = e
@@ -182,32 +192,52 @@ func (r *rebuilder) take(records []*timeline.Entry) error {
 			if err := r.passState(e); err != nil {
 				return err
 			}
-		} else if !r.predatesCapture(e) && r.applied.Apply(e.Dot, e.ParentDots) {
-			events = append(events, e)
+		} else if !r.predatesCapture(e) {
+			if r.noteMayRepeat(e) {
+				isDoubtful[e] = true
+			}
+			if r.applied.Apply(e.Dot, e.ParentDots) {
+				events = append(events, e)
+			}
 		}
 	}
 	if err := r.state.foresee(events); err != nil {
 		return err
 	}
 	for _, e := range events {
-		if err := r.apply(e); err != nil {
+		if err := r.apply(e, isDoubtful[e]); err != nil {
 			return fmt.Errorf("event %q, at position %d of replica %q: %w", e.ID, e.Pos, e.Log.Replica, err)
 		}
 	}
-	if changedLoad != nil && r.startsAtExpiry && sumOf(r.state.hashes()) != r.drifts.sum {
-		return fmt.Errorf("%w: the load at position %d of replica %q changes the state, and may mend what went wrong before retention begins; give --since to say which state was sound",
-			ErrUnknown, changedLoad.Pos, changedLoad.Log.Replica)
+	if changedLoad == nil {
+		return nil
 	}
-	return nil
+	return r.requireStartOutweighs(changedLoad)
 }
 
-func (r *rebuilder) apply(e *timeline.Entry) error {
+// requireStartOutweighs fails if a load that has changed the state may be right, and the path's start wrong.
+func (r *rebuilder) requireStartOutweighs(load *timeline.Entry) error {
+	isOpening := load.Pos == 1 && sourceOf(r.forest.At(history.Place{Replica: load.Log.Replica, Pos: load.Pos})) == nil
+	switch {
+	case !r.startsAtExpiry && !(r.startIsTaken && isOpening) || sumOf(r.state.hashes()) == r.drifts.sum:
+		return nil
+	case r.startsAtExpiry:
+		return fmt.Errorf("%w: the load at position %d of replica %q changes the state, and may mend what went wrong before retention begins; give --since to say which state was sound",
+			ErrUnknown, load.Pos, load.Log.Replica)
+	}
+	return fmt.Errorf("%w: replica %q opens with another state than position %d of replica %q leads to, and no saved record leads to either; give --since to say which state was sound",
+		ErrUnknown, load.Log.Replica, r.start.Pos, r.start.Replica)
+}
+
+func (r *rebuilder) apply(e *timeline.Entry, mayBeRepeat bool) error {
 	result, err := r.state.apply(e)
 	if r.Events++; r.Events == 1 {
 		r.firstBuild = e.Build()
 	}
 	if err != nil || result.Verdict() == replay.Right {
 		return err
+	} else if mayBeRepeat {
+		return fmt.Errorf("%w: the replica ignored it, and may have had it before its log began; give a --since after a check with the state and the cut", ErrUnknown)
 	}
 	var deadline time.Time // the first gets all its repeats, and the next a round each
 	if r.departures++; r.departures > 1 {
@@ -230,6 +260,18 @@ func (r *rebuilder) predatesCapture(e *timeline.Entry) bool {
 	return r.root.Attached && r.applied.Reaches(e.Dot) && !e.Changed()
 }
 
+// noteMayRepeat reports whether the same may be true of a record that the cut doesn't reach.
+func (r *rebuilder) noteMayRepeat(e *timeline.Entry) bool {
+	switch origin := e.Dot.Origin; {
+	case r.mayRepeat == nil:
+	case e.Changed():
+		delete(r.mayRepeat, origin)
+	case !r.applied.Reaches(history.Dot{Origin: origin, Seq: 1}):
+		r.mayRepeat[origin] = true
+	}
+	return r.mayRepeat[e.Dot.Origin]
+}
+
 // passState goes on with the rebuilt state in place of a restore's or a check's. In a log that
 // began in a running room, their cuts say which events came before. In any other, a snapshot must bring none.
 func (r *rebuilder) passState(e *timeline.Entry) error {
@@ -238,21 +280,24 @@ func (r *rebuilder) passState(e *timeline.Entry) error {
 	case err != nil:
 		return err
 	case r.root.Attached:
-		r.applied = r.applied.Union(beforeFirsts(stated, r.applied))
+		r.applied = r.applied.Union(beforeFirsts(stated, r.applied, r.mayRepeat))
+		if len(e.Extra.Cut) > 0 {
+			r.mayRepeat = nil
+		}
 	case e.Kind == history.Restore && !r.applied.Filled().Contains(stated):
 		return fmt.Errorf("%w: the snapshot at position %d of replica %q has events that its source's records don't", ErrUnknown, e.Pos, e.Log.Replica)
 	}
 	return nil
 }
 
-// beforeFirsts returns the events of a cut that precede all that another has of their origins.
-func beforeFirsts(cut, other *history.Cut) *history.Cut {
+// beforeFirsts returns the events of a cut that precede all that another has of their origins, and all of some origins.
+func beforeFirsts(cut, other *history.Cut, wholly map[uint32]bool) *history.Cut {
 	firsts, earlier := map[uint32]uint64{}, history.NewCut(cut.Origins())
 	for first := range other.Firsts() {
 		firsts[first.Origin] = first.Seq
 	}
 	for top := range cut.Tops() {
-		if first, has := firsts[top.Origin]; has {
+		if first, has := firsts[top.Origin]; has && !wholly[top.Origin] {
 			top.Seq = min(top.Seq, first-1)
 		}
 		if top.Seq > 0 {

@@ -150,6 +150,9 @@ func (w *whole) apply(e *timeline.Entry) (result replay.Result, err error) {
 		return result, fmt.Errorf("%w: the log goes from a whole state to keys", ErrUnknown)
 	}
 	result, err = w.replayer.Run(e, []replay.Value{w.value})
+	if err == nil && result.After[0].IsLeftByThrow() && result.Verdict() != replay.Right {
+		result.Status = replay.Unsure
+	}
 	if err = cmp.Or(err, requireSure(result.Status)); err != nil {
 		return result, err
 	}

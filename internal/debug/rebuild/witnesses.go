@@ -73,20 +73,71 @@ func (p *path) standInSource(bounds *scope.Range) (best history.Place, _ error) 
 		return best, nil
 	} else if isVouched, err := precedes(bounds, p.root.Begins); isVouched || err != nil {
 		return best, err
+	} else if p.isVouched, err = p.heirPrecedes(bounds); p.isVouched || err != nil {
+		return best, err
 	}
 	witnesses, err := p.strangers()
 	earliest := p.root.Size
+	var vouched []witness
 	for _, w := range witnesses {
 		root := p.rootOf[w.Life]
 		if !w.hasJustThose || root.FollowsGap() {
 			continue
-		} else if isVouched, err := precedes(bounds, w.Place(w.last)); isVouched || err != nil {
-			return w.Place(w.last), err
+		} else if isVouched, err := precedes(bounds, w.Place(w.last)); err != nil {
+			return best, err
+		} else if isVouched {
+			vouched = append(vouched, w)
 		} else if root.Size < earliest {
 			best, earliest = w.Place(w.last), root.Size
 		}
 	}
+	if len(vouched) > 0 && err == nil {
+		return p.likeliestSource(vouched)
+	}
 	return best, err
+}
+
+// heirPrecedes reports whether the root's very state was loaded before the range too. Of two such loads that name no source,
+// either may be linked to the other.
+func (p *path) heirPrecedes(bounds *scope.Range) (bool, error) {
+	own, err := hashAt(p.root, p.root.Base)
+	if err != nil || own == "" {
+		return false, err
+	}
+	for _, heir := range p.forest.Lives {
+		if sourceOf(heir) != p.root || heir.Size != p.root.Size {
+			continue
+		} else if theirs, err := hashAt(heir, heir.Base); err != nil {
+			return false, err
+		} else if theirs != own {
+			continue
+		}
+		if isEarlier, err := precedes(bounds, heir.Begins); isEarlier || err != nil {
+			return isEarlier, err
+		}
+	}
+	return false, nil
+}
+
+// likeliestSource picks the witness that had the root's very state, or else the latest. An earlier one may precede a mend.
+func (p *path) likeliestSource(witnesses []witness) (best history.Place, _ error) {
+	own, err := hashAt(p.root, p.root.Base)
+	if err != nil {
+		return best, err
+	}
+	var latest int64
+	for _, w := range witnesses {
+		if theirs, err := hashAt(w.Life, w.last); err != nil || own != "" && theirs == own {
+			return w.Place(w.last), err
+		}
+		e, err := w.Log.At(w.last)
+		if err != nil {
+			return best, err
+		} else if best.Replica == "" || e.Time > latest {
+			best, latest = w.Place(w.last), e.Time
+		}
+	}
+	return best, nil
 }
 
 // precedes reports whether a saved record lies before a time that begins the range.

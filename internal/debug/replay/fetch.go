@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ const (
 
 // Fetch replays an event again with the keys that it asks for, until it asks for none. It fails with ErrLacksKey if it can't.
 func (r *Replayer) Fetch(x Result, state Keys) (_ Result, err error) {
+	mayHaveFields := false
 	for round := 1; x.Asks() && err == nil; round++ {
 		named, all := x.said.others, map[string][]byte(nil)
 		wantsAll := len(named) == 0 || x.said.unwatched
@@ -58,6 +60,7 @@ func (r *Replayer) Fetch(x Result, state Keys) (_ Result, err error) {
 			if more[key] = value; !known || err != nil {
 				return x, cmp.Or(err, fmt.Errorf("%w, %q, whose value there no saved record gives", ErrLacksKey, key))
 			}
+			mayHaveFields = mayHaveFields || bytes.Contains(value, []byte(`,"`))
 		}
 		if x.said.unwatched {
 			more[reducer.AllKeys] = nil
@@ -76,6 +79,22 @@ func (r *Replayer) Fetch(x Result, state Keys) (_ Result, err error) {
 		default:
 			x.hadAll, x.settled = true, true
 		}
+	}
+	if err == nil && mayHaveFields && x.Status == Sure && x.said.ordered {
+		return r.doubtOrder(x)
+	}
+	return x, err
+}
+
+// doubtOrder fails a replay that goes by the order of its values' fields, though it may fit its record. No record has that order for a fetched key.
+func (r *Replayer) doubtOrder(x Result) (Result, error) {
+	gave := keysWith(x.Record, x.Before)
+	if understood, err := r.call(x.Record, gave, nil); !understood {
+		return x, err
+	}
+	depends, err := r.varies(x.Record, gave, fieldOrder{keep, reverse}, fieldOrder{keep, rotation()})
+	if depends {
+		x = x.failed(Unsure)
 	}
 	return x, err
 }

@@ -32,6 +32,12 @@ type wholeState struct {
 	hashes
 	exact  bool // it is evidence, so no other state may stand in for it
 	stated bool // it is a snapshot, whose hash is a record's word and not the reducer's
+	threw  bool // it is what a throw has left, and isn't held
+}
+
+// IsLeftByThrow reports whether the replay that has just made a whole state broke off.
+func (v Value) IsLeftByThrow() bool {
+	return v.whole != nil && (v.whole.threw || v.whole.event.Threw != nil && *v.whole.event.Threw)
 }
 
 // hashes tell states apart. Only a reducer.OwnHasher gives the second.
@@ -111,7 +117,7 @@ func (r *Replayer) step(e *timeline.Entry, s *wholeState, next func(most int) []
 	}
 	r.shelf.ordered = r.shelf.ordered || reach.ordered
 	hash, err := canonical(e.ID, canon.Usual, keys[1].After)
-	return (&wholeState{hashes: hashes{hash: hash}, text: keys[0].After, exact: s.exact}).value(), err
+	return (&wholeState{hashes: hashes{hash: hash}, text: keys[0].After, exact: s.exact, threw: reach.threw}).value(), err
 }
 
 // rejection returns what comes of an event that the reducer didn't take. If it threw, a replica would have kept its state.

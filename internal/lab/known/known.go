@@ -3,14 +3,12 @@ package known
 
 // scripts has, by an open bug's name in journal/bugs, the folder of a script that shows it.
 var scripts = map[string]string{
+	"rebuild-keeps-a-garbled-payload":                  "changed-readers/rebuild-keeps-a-garbled-payload",
 	"upgrade-leaves-a-silent-registry":                 "changed-rolls/upgrade-leaves-a-silent-registry",
 	"old-recorder-vouches-for-a-lost-generation":       "changed-rolls/old-recorder-vouches-for-a-lost-generation",
 	"unconfirmed-restart-disables-the-registry":        "changed-rolls/unconfirmed-restart-disables-the-registry",
 	"neighbour-pod-takes-the-spool-without-its-memory": "capture-leads/neighbour-pod-takes-the-spool-without-its-memory",
 	"reopening-a-log-often-lags-for-minutes":           "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
-	"rebuild-passes-over-a-throw-in-a-whole-state":     "changed-readers/rebuild-passes-over-a-throw-in-a-whole-state",
-	"rebuild-of-a-bounded-export-keeps-the-damage":     "changed-readers/rebuild-of-a-bounded-export-keeps-the-damage",
-	"fetched-key-loses-its-order-of-fields":            "changed-readers/fetched-key-loses-its-order-of-fields",
 	"fetched-date-is-replayed-as-text":                 "changed-readers/fetched-date-is-replayed-as-text",
 	"acks-lag-after-an-outage":                         "known/acks-lag-after-an-outage",
 	"until-inside-a-partition-replays-it-all":          "known/until-inside-a-partition-replays-it-all",
