@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -135,4 +136,34 @@ func TestOpenBugAFaultyReplicaThatExpiredUnsweptIsNoAgreement(t *testing.T) {
 		src.Expire(room, replica.name, 32)
 	}
 	Equal(t, "the room", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "expired")
+}
+
+func TestAClosedReplicaStaysApartIfANodeBringsBackItsLog(t *testing.T) {
+	floors := [][2]history.Pos{{}, {8, 8}, {64, 64}, {64, 0}, {64, 64}} // the others' and its own
+	for _, skips := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p, a, b := newPlay()
+			closer := p.cast("c")
+			event := a.make("cold+1")
+			if b.apply(event); !skips {
+				closer.botch(event, "cold+5")
+			}
+			run(26, "n+1", a, b, closer)
+			run(50, "n+1", a, b)
+			var src *memory.Source
+			var kept []source.Mark
+			for _, floor := range floors {
+				src = &memory.Source{Interval: 1}
+				p.captureMore(src, 0)
+				src.Expire(room, "a", floor[0])
+				src.Expire(room, "b", floor[0])
+				src.Expire(room, "c", floor[1])
+				Check(src.PutMarks(t.Context(), room, kept))
+				p.sweep(t, src)
+				kept = nil
+				src.DropMarks(room, func(m source.Mark) bool { kept = append(kept, m); return false })
+			}
+			Equal(t, "the room", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "expired")
+		})
+	}
 }
