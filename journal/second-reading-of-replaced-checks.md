@@ -138,3 +138,15 @@ Read by a model that had made none of these changes. None is looser than its rea
 | The day's pages on separate machines | **An easier load,** changed after three runs that didn't hold: shards page and deploy in turn and not at one instant, and once a second as on one machine, where it was three times. Read from its author's account only. Runs from before and after can't be compared. |
 
 One change to the product was read too. A muster no longer gives the last node half a second if every recorder on the roll has a registry. Rows then stand in for what only that node knows. A recorder with no registry that only a slow node has heard is now passed over, as one that no node has heard always was. With only one node in reach it has saved nothing.
+
+## Untraced snapshots, and starts with no restore
+
+A second model read the checks that [these](untraced-snapshots.md) [rules](bugs/numbered-late-log-convicts-a-healthy-replica.md) replaced, and found these looser.
+
+| Check | Reading | Now |
+| --- | --- | --- |
+| `TestTheAllowancesAreBounded` | 9% of rooms could need opening restores, and 4% of the whole ones could still be refused after that. | **Tightened:** no whole room may be refused for its start once it has them. The 9% stays, and 26 of 304 need it. |
+| The judge of a refusal beside a twin | It derives the twin from the real states and doesn't enact it. In late captures that open with restores it rejects only 44% of forged suspects, so most needless refusals of that kind would pass there. | **Still looser.** The share has a floor in that test. |
+| `TestAFaultThatOnlyOneLogHoldsIsNoDriftOfALaterLog` | The listing may be empty if the late log gives neither the key nor its state. | **Still looser.** The room and the page must still give the fault, and nothing else. |
+| The deployments' `mayBeStored` | It now also covers a loader with no `from` beside two old replicas. Such a room may be only suspected. | **Still looser.** It is then asked again with opening restores, and held to the whole test. |
+| `tools/faultcheck`'s planted skip | The next round now uses the skipped key, so no skip on a cold key is planted on real processes there. | **An easier load, still.** Opening restores would bring it back. Its lines, digests and positions all assume that each record is an event. |

@@ -43,3 +43,28 @@ The prototype failed 37 of `verdict`'s tests, which demanded the guesses. The pr
 The judge called the new refusals needless. It now accepts one only if the room has a twin: another record has the restore's cut and state, and other faults behind it, or the snapshot's real past is in no record. It finds that from the real states, and shares no code with the debugger. `TestAnAnswerIsWithheldOnlyWhereASnapshotHasATwin` enacts three such pairs, shows that their records are equal and that the claim is false in one, and has five near twins that must still be answered. The judge doesn't enact a twin for each generated room.
 
 `TestTheAllowancesAreBounded` now also turns each real culprit into a suspect. The judge rejects 96% of those in whole rooms, 82% in late captures with no restores, and 44% in those that open with one.
+
+## The rate
+
+The goal was no wrong answer in 200,000 rooms from unseen seeds. **It isn't met.** At 89d8b886, seeds 102000001 to 102002500 of the eight `after_` scenarios gave 102,607 rooms, counting a seed once in each of six aspects. The run was stopped there for time. Nothing has been tuned on those seeds. The judge rejected 7 answers, or about 1 in 15,000: a false `healed`, a needless warning in a listing, two errors, and three that depend on the sweeper's progress. None is a false `agree` or blames a sound replica. [Six are pinned](bugs/rare-wrong-answers-in-small-rooms.md#open), and the second error wasn't looked at.
+
+Two of the aspects were also run at b9afdfe7, on the same seeds. Each commit has its own judge, and the new one accepts a refusal beside a twin.
+
+| Aspect, 20,000 rooms each | Wrong, before and after | Of those, a false `agree` | Misses |
+| --- | --- | --- | --- |
+| `whole` | 4, 2 | 2, 0 | 289, 427 |
+| `late_with_restores` | 6, 3 | 2, 0 | 67, 10 |
+
+The 427 are 2.1%, which is over the test's bound of 2%. Its usual seeds stay under it.
+
+## The cost
+
+About 600 rooms in memory were asked at b9afdfe7 and with the rules. This had no registry, no `--live` and no late captures, and no fleet was measured.
+
+| Logs | Rooms' answers lost | Pages' answers lost | Healings now `null`, in rooms and in pages |
+| --- | --- | --- | --- |
+| By the manual | 0 of 605 | 0 of 592 | None |
+| With no `from` | 4 of 606 | 3 of 592 | 13 of 389, and 4 of 153 |
+| [With no opening restore](bugs/numbered-late-log-convicts-a-healthy-replica.md) | 27 of 598 | 15 of 588 | Not counted apart |
+
+The census missed a loss that a tester then found on real processes: [a spoiled load with a checked `from`](bugs/older-link-refuses-a-load-with-a-checked-from.md), in a capture that began late.

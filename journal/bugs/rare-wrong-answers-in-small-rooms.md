@@ -49,6 +49,12 @@
 | 77000918 | A skip had healed, though a snapshot with no `from` fits the middle of its log. | `mayLiveOnInItsLike` asks about any place after the fault. |
 | 82000135 | A repeat had healed by equalling a late log that had begun with it. | Not while that log differs from another on the key. |
 | 78000503, 77000031 | Own hashes, or a page's second drift, lasted though they were an echo. | Their healing is unknown. Both are in `missed`. |
+| 90000201, 90000219 | A room or a page agreed over a drift that a restore with no `from` had spread or hidden. | [The rule for untraced snapshots](../untraced-snapshots.md) |
+| 82000113, 90000439, 77001023 | A fault from before the capture was called a drift at a later resync, once on the replica that had loaded a sound state. | The same |
+| 90000199, 79000892, 82000150, 77001853, 90000009 | A split had healed, or lasted, by a guessed link. | The same |
+| 97000345 | A loader was blamed, though its `from` names a place with no check. | Such a `from` is a guess too, until the source's later records show it sound. |
+| 98000148 | A drift was listed between two openings whose sources had yet to arrive. | A `from` whose place has no record counts as none. |
+| 101000581, 101000576, 101000675 | A sound replica was named for a skip, a drift lasted among sound replicas, and a page agreed over unequal hashes. | The rule also covers a link past `--until`, one beside a key's unequal first values, and an opening that a later restore is linked to. |
 
 ## The judge's mistakes
 
@@ -73,16 +79,16 @@ The judge rejects these, though none blames the innocent or falsely heals. `Test
 
 ## Open
 
-`TestOpenSpecimens` has these.
+`TestOpenSpecimens` has these. The six from 102000001 on came from [the last campaign](../untraced-snapshots.md#the-rate), and their causes haven't been traced.
 
 | Seed | How it shows |
 | --- | --- |
-| 90000201 | A drift that only own hashes show spreads by a resync with no `from`, before any other event. The room agrees. By reading, two replicas that drift alike leave the same records. |
-| 90000219 | A page agrees over a healed drift, since the replica's restart with no `from` is linked to its peer. |
-| 82000113 | In a late capture, a replica loads a sound state from before another's log, and is named for a drift from its own. Point 25 of the contract allows that, and point 13 doesn't. |
-| 90000439, 77001023 | A fault from before the capture is called a drift on no replica, at a later resync. |
-| 90000199 | A drift has healed, though the two end unequal: a merge is taken for a spoiled load from the drifted replica. |
-| 79000892, 82000150 | A split has healed, while a replica that is behind or has closed still holds it. |
-| 77001853, 90000009 | A skip lasts, where a restore with no `from` is linked to the wrong side of it. |
+| 102000312 | In a late capture, own hashes that a bad load brought are said to have healed, though the two replicas end unequal. |
+| 102001094 | A late room with a drift in own hashes gets the error `no such replica ""`. `finding` ranks a split that has no place. |
+| 102000874 | The sweeper warns of a drift that it can no longer prove, though the replicas end equal. |
 | 78000623 | The sweeper keeps an incident open for a drift that was overwritten. The judge isn't told that the pass has inferred the key to have been absent. |
 | 90000641 | Under `--until`, a real skip is named unswept, and is only a suspect for the oracle. |
+| 101000241 | `behind` depends on how far the sweeper has got. |
+| 102002454 | A drift is on its replica unswept, and on none for the oracle. |
+| 102000722 | Past a gap, a drift has healed for the oracle, and its healing is unknown once swept. It passed before the rule. |
+| 102001845 | A room agrees for the oracle, and is refused as `undecided` if it was swept as its logs grew. It passed before the rule. |
