@@ -12,7 +12,9 @@
 - [A busy room that is shed can't be asked about (open)](busy-room-that-is-shed-cannot-be-asked-about.md)
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
+- [A faulty replica closed its log and expired, and the room then agreed](closed-faulty-replica-expires-into-agree.md)
 - [A cluster that begins anew deceives a client that never met it (open)](cluster-that-begins-anew-deceives-a-new-client.md)
+- [`compare` can pass an event with two outcomes by luck](compare-passes-an-unsampled-event-by-luck.md)
 - [A shared Yjs client id is called a drift if the clashing text is deleted (open)](deleted-clash-of-a-client-id-is-called-a-drift.md)
 - [A dispute behind a dispute is only suspected (open)](dispute-behind-a-dispute-is-only-suspected.md)
 - [`expect` leaves no line in the access log (open)](expect-leaves-no-line-in-the-access-log.md)
@@ -20,10 +22,12 @@
 - [Expired records that went with no floor are refused as `chain` (open)](expired-records-with-no-floor-read-as-chain.md)
 - [A repeat of an expired record is passed in silence, if later ones are the same (open)](expired-repeat-is-passed-in-silence.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
+- [A fetched `Date` is replayed as text (open)](fetched-date-is-replayed-as-text.md)
 - [A full spool fails every registered load (open)](full-spool-fails-every-registered-load.md)
 - [A gap after `--until` may hide a rollback into the range](gap-after-until-may-hide-a-rollback.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
 - [A hanging reducer delays the stream's other rooms (open)](hanging-reducer-delays-the-streams-other-rooms.md)
+- [A killed `record` cost its rooms the registry](killed-record-costs-its-rooms-the-registry.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
 - [A longer retention revives an expired seal](longer-retention-revives-an-expired-seal.md)
 - [A longer retention that overflows the disks isn't refused (open)](longer-retention-that-overflows-is-not-refused.md)
@@ -31,15 +35,21 @@
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
 - [`--mask-values` shows users' names that are a map's keys (open)](masking-shows-names-that-are-a-maps-keys.md)
 - [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
+- [After a new generation, `seal` fails for a dead server with advice that can't work](new-generation-strands-a-dead-server.md)
 - [A node that restarts in an overload doesn't vote for minutes (open)](node-that-restarts-in-an-overload-never-votes.md)
 - [Nodes can't be added in an overload (open)](nodes-cannot-be-added-in-an-overload.md)
+- [An old recorder vouches for a lost generation (open)](old-recorder-vouches-for-a-lost-generation.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
 - [A suspect that pages is listed only as expected (open)](paged-suspect-is-listed-only-as-expected.md)
 - [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
+- [`rebuild` keeps a garbled payload (open)](rebuild-keeps-a-garbled-payload.md)
 - [A recorder keeps a table of keys for every open log (open)](recorder-keeps-a-map-of-keys-for-every-open-log.md)
 - [A reducer that changes and keeps its name inherits the marks](reducer-that-keeps-its-name-inherits-the-marks.md)
+- [A stopped run turns off Immer's freezing in the host (open in part)](redux-broken-off-replay-turns-off-immers-freezing.md)
+- [Beside a `null` member, an event that uses a `Date` left a gap (open for classes)](redux-null-member-beside-a-date-leaves-a-gap.md)
+- [A registered server that has loaded no room yet bears on all rooms](registered-server-with-no-room-yet-refuses-all.md)
 - [A registry on files that are put back keeps its generation (open)](registry-on-files-that-are-put-back-keeps-its-generation.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
@@ -50,6 +60,7 @@
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
+- [A node that was stopped keeps its records past the retention (open)](stopped-node-keeps-records-past-retention.md)
 - [A stretch that outlasts retention is swept again at each expiry](stretch-that-outlasts-retention-is-swept-again.md)
 - [A suspect's group matches nothing (open)](suspects-group-matches-nothing.md)
 - [A sweeper dies under a limit on its data (open)](sweeper-dies-under-a-data-limit.md)
@@ -58,6 +69,7 @@
 - [An unheard run is refused as `earlier`, with no range (open)](unheard-run-is-refused-as-earlier-with-no-range.md)
 - [Acknowledgements that nobody reads keep every closed log (open)](unread-acknowledgements-keep-every-closed-log.md)
 - [An `--until` inside a partition replays all of it](until-inside-a-partition-replays-it-all.md)
+- [An upgrade leaves a silent registry (open)](upgrade-leaves-a-silent-registry.md)
 - [Visits fall behind in a long day (open)](visits-fall-behind-in-a-long-day.md)
 - [A whole double differs from itself with a point (open)](whole-double-differs-from-itself-with-a-point.md)
 - [For three Yjs faults, a report had only hashes (partly open)](yjs-reports-give-no-paths.md)
@@ -199,7 +211,6 @@
 - [Issuing a credential during a zone's outage stopped every room](issue-during-zone-outage-stops-every-room.md)
 - [A joiner refused a room that was born after a restore of all nodes](joiner-refuses-a-room-born-after-a-restore.md)
 - [A question's kept block stood in for a corrected checkpoint](kept-block-stands-in-for-a-corrected-floor.md)
-- [A killed `record` cost its rooms the registry](killed-record-costs-its-rooms-the-registry.md)
 - [`bisect` agreed over a killed recorder's spool, though it had said that it was behind there](killed-recorder-that-was-behind-is-not-waited-for.md)
 - [Killed recorders unsent run gets agree](killed-recorders-unsent-run-gets-agree.md)
 - [A killed replica stayed in use, so its split never healed](killed-replica-stays-in-use.md)
@@ -220,6 +231,7 @@
 - [After a late tail, a healthy room was refused once retention reached the moved run](late-tail-then-expiry-refuses-for-good.md)
 - [Later culprit while a listed member is unheard](later-culprit-while-a-listed-member-is-unheard.md)
 - [A later event was named as the earliest, while the first split lay with a paused server](later-event-named-earliest-after-a-move-to-a-cut-off-server.md)
+- [Lists never drop an expired replica](lists-never-drop-an-expired-replica.md)
 - [Lists that are all stale drop two members](lists-that-are-all-stale-drop-two-members.md)
 - [A record in the oldest run expired the whole log](live-oldest-run-expires-the-whole-log.md)
 - [A live pair agreed while the source of a resync was unsent](live-pair-agrees-while-a-resyncs-source-is-unsent.md)
@@ -270,6 +282,7 @@
 - [An opening that came during the second wait wasn't flushed](opening-during-the-second-wait-is-not-flushed.md)
 - [A log whose opening is retried across `remove --lost` reads as silent](opening-that-spans-a-lost-node-stays-silent.md)
 - [Openings that timed out together were made again together, for ever](openings-that-time-out-are-retried-unchanged.md)
+- [One tenant's clean stop made `compare` exit 3 for another's prefix](other-tenants-clean-stop-fails-compare.md)
 - [Own events are ignored while the old log is open](own-events-are-ignored-while-the-old-log-is-open.md)
 - [Own events in a pause are ignored](own-events-in-a-pause-are-ignored.md)
 - [A node's packs could deadlock after a reconnection](packs-deadlock-after-a-reconnection.md)
@@ -336,6 +349,7 @@
 - [A seal turns a gap into a broken chain](seal-turns-a-gap-into-a-broken-chain.md)
 - [A seal waits anew for every run](seal-waits-anew-for-every-run.md)
 - [A seal with an old file leaves logs open](seal-with-an-old-file-leaves-logs-open.md)
+- [Once a registry was given up, a skip in any closed log was `undecided`](sealed-registry-makes-every-closed-skip-undecided.md)
 - [A sealed run was spent, and its later records vanished](sealed-run-is-spent-and-its-later-records-vanish.md)
 - [A cluster's second node answered for it while it was empty](second-node-answers-while-empty.md)
 - [A second restart beside a dead node stopped the cluster](second-pod-restart-beside-a-dead-node-stops-the-cluster.md)
@@ -468,6 +482,7 @@
 - [One early record with a fast clock hid a split from `--until TIME`](clock-step-hides-split-from-until.md)
 - [`compare` said `differs` of a sound room, if the candidate read a further key](compare-convicts-on-a-key-that-it-lacked.md)
 - [`compare` named a later event as the first, past ones that it couldn't replay](compare-names-a-later-event-past-unknown-ones.md)
+- [`compare` refused an ignored repeat after a load with only a hash](compare-refuses-an-ignored-repeat-after-a-hash-only-load.md)
 - [`record` said nothing of a new log that it left open for having only members](complete-input-leaves-an-empty-replica-open.md)
 - [`record --complete` withheld a snapshot's place while its input was open](complete-input-never-tells-a-snapshots-place.md)
 - [The manual's deploy gate passed a candidate that throws](deploy-gate-passes-a-candidate-that-throws.md)
@@ -509,6 +524,7 @@
 - [`export --until` left out what was applied again after a rollback](export-until-leaves-out-rollback.md)
 - [`export --since` copied the whole history if its `--until` was still to come](export-with-an-until-still-to-come-copies-the-whole-history.md)
 - [An export that lacked the reducer agreed where its source refused](export-without-the-reducer-agrees-where-its-source-refuses.md)
+- [A fetched key was replayed with sorted fields](fetched-key-loses-its-order-of-fields.md)
 - [`bisect --hash` said "behind" of a replica that had applied the event and lost the write](hash-query-agrees-over-a-drift-that-undid-the-last-write.md)
 - [`--hash` calls a late parent skipped](hash-query-calls-a-late-parent-skipped.md)
 - [`bisect --hash` exited 2 on a drift if the healthy replica moved after the page](hash-query-errors-on-a-drift-if-the-healthy-replica-moved-later.md)
@@ -549,15 +565,21 @@
 - [`--quick` named a drift from before `--since`](quick-names-a-drift-that-an-event-before-since-found.md)
 - [`--quick --since` names a split from before the range](quick-names-a-split-from-before-since.md)
 - [With a reducer that has two outcomes, `compare`, `rebuild` and `replay` answered by luck](readers-answer-by-luck.md)
+- [`rebuild` applied a redelivery from before the capture](rebuild-applies-a-redelivery-from-before-the-capture.md)
 - [`rebuild` began at a changed load with no source, past recorded damage](rebuild-begins-at-a-changed-load.md)
 - [`rebuild` claimed an event that its lineage had skipped](rebuild-claims-a-skipped-event.md)
 - [In a Redux room with a `Date`, `rebuild` dropped the keys that the fix creates](rebuild-drops-a-key-that-a-guess-creates.md)
 - [`rebuild` dropped a whole state's migration with no note](rebuild-drops-a-migration-with-no-note.md)
 - [`rebuild` kept a drift, if the log opened with a hash](rebuild-keeps-a-drift-after-a-hash.md)
 - [`rebuild` kept a Yjs drift or a spoilt load that came before the first event](rebuild-keeps-a-whole-states-early-drift.md)
+- [`rebuild` of a bounded export kept the damage](rebuild-of-a-bounded-export-keeps-the-damage.md)
+- [`rebuild` went past a throw in a whole state](rebuild-passes-over-a-throw-in-a-whole-state.md)
 - [After expiry, `rebuild` of a whole state passed over a wrong event that was still saved](rebuild-passes-over-saved-events-after-expiry.md)
+- [`rebuild` refused a log that opened with a check](rebuild-refuses-a-log-that-opens-with-a-check.md)
 - [`rebuild` refused an event that creates a key](rebuild-refuses-a-new-key.md)
 - [`rebuild --since` took a spoilt load after that time as sound](rebuild-since-trusts-a-spoilt-load.md)
+- [`rebuild --since` undid an earlier mend](rebuild-since-undoes-an-earlier-mend.md)
+- [`rebuild` took the earlier of two unequal openings](rebuild-takes-the-earlier-of-two-unequal-openings.md)
 - [`rebuild` trusted a snapshot whose bad source had expired](rebuild-trusts-a-snapshot-whose-source-has-expired.md)
 - [`record` and `dump --run` printed controls as they were](record-and-dump-print-raw-controls.md)
 - [`record` died of SIGPIPE when its host went](record-dies-of-sigpipe-with-its-host.md)
@@ -927,7 +949,6 @@
 - [A claimed parent that changes nothing when it comes makes a drift](claimed-parent-that-changes-nothing-makes-a-drift.md)
 - [A clock decides whether a skip is named](clock-decides-whether-a-skip-is-named.md)
 - [A step of the clock turned a late parent into a skip](clock-step-turns-a-late-parent-into-a-skip.md)
-- [A faulty replica closed its log and expired, and the room then agreed](closed-faulty-replica-expires-into-agree.md)
 - [A log that stayed closed held back its room's sweep](closed-log-holds-back-its-rooms-sweep.md)
 - [A replica that had left was listed as behind once it expired](closed-replica-is-listed-as-behind-once-it-expires.md)
 - [A replica whose log ends with a `check` and is closed stays listed as behind](closed-replica-stays-listed-as-behind.md)
@@ -949,6 +970,7 @@
 - [Logs that open with equal hashes are said to have differed there](equal-opening-hashes-are-said-to-differ.md)
 - [Equal replicas aren't healed after a resync from a hash-only check](equal-replicas-not-healed-after-hash-only-check.md)
 - [An event that threw on a replica ended every query](event-that-threw-on-a-replica-ends-every-query.md)
+- [Under an expectation, a lasting skip or duplicate was listed as healed](expectation-lists-a-lasting-skip-as-healed.md)
 - [A late parent is named as a `duplicate` once the restore that claims it has expired](expired-claim-makes-a-late-parent-a-duplicate.md)
 - [A drift that healed and expired refuses for good](expired-healed-drift-refuses-for-good.md)
 - [An expired drift of live replicas left every list](expired-yjs-drift-leaves-every-list.md)
@@ -1025,6 +1047,7 @@
 - [A Node replica that had moved stayed in use](node-move-keeps-a-mended-split-unhealed.md)
 - [A late log that begins at `"pos":1` convicts a healthy replica](numbered-late-log-convicts-a-healthy-replica.md)
 - [Old incident skips the flush and names a later event](old-incident-skips-the-flush-and-names-a-later-event.md)
+- [An older link refuses a load whose `from` names a check](older-link-refuses-a-load-with-a-checked-from.md)
 - [One deploy swamped the sweeper](one-deploy-swamps-the-sweeper-for-an-hour.md)
 - [One drift is posted twice, for `own_hash` and then for its key](one-drift-is-posted-twice-by-own-hash-then-key.md)
 - [After one lost line, a replica's later splits are in no list](one-lost-line-silently-ends-the-watch-on-a-replica.md)
@@ -1052,6 +1075,7 @@
 - [A page split a healthy room that began stored](page-splits-a-healthy-stored-room.md)
 - [A parent in flight at the live end is named `skipped`](parent-in-flight-at-the-live-end-is-named-skipped.md)
 - [A passing difference at the edge of retention is refused](passing-difference-at-the-edge-of-retention-is-refused.md)
+- [A paused reducer was called nondeterministic](paused-reducer-is-called-nondeterministic.md)
 - [A peer's snapshots don't keep a busy room from refusal](peers-snapshots-dont-keep-a-busy-room-from-refusal.md)
 - [A plain drift of a whole state was refused](plain-drift-of-a-whole-state-is-refused.md)
 - [A jump in positions kept a sweeper busy for hours](position-jump-keeps-the-sweeper-busy-for-hours.md)
@@ -1165,6 +1189,7 @@
 
 ## Fixed, tested in `internal/lab/acceptance`
 
+- [The guide's reducer reproduced a dropped event](guides-reducer-reproduces-a-dropped-event.md)
 - [With the recipe for operational transformation, one wrong transform is posted twice at every later check](ot-recipe-pages-twice-for-every-later-check.md)
 - [`record` vouched for a writer that a full pipe had held up](writer-that-a-full-pipe-held-up-is-vouched-for.md)
 
@@ -1429,7 +1454,9 @@
 - [The Redux guide's server stripped every action's `meta`](redux-guide-strips-meta.md)
 - [A healthy Redux room got `misapplied` when an event asked whether a collection was empty](redux-last-member-removed-blames-a-sound-replica.md)
 - [A healthy Redux room got `misapplied` if a member was `null`](redux-null-member-blames-a-sound-replica.md)
+- [One `Date` in a Redux collection made a guess of all its events](redux-one-date-blinds-its-whole-collection.md)
 - [An `ImmutableLog` kept a copy of the state for each rejected event](redux-rejections-each-keep-a-copy-of-the-state.md)
+- [Three slow Redux events left gaps in every room with a `null` member](redux-slow-events-leave-gaps-in-every-room-for-good.md)
 - [A Redux event that summed a collection's members got a sound replica blamed](redux-sum-over-members-blames-a-sound-replica.md)
 - [`ImmutableLog` hung its server, on a reducer that always ends](redux-trial-run-hangs-the-server.md)
 - [A refusal suggests queries that the same silence refuses](refusal-suggests-queries-that-the-same-silence-refuses.md)
@@ -1454,7 +1481,6 @@
 - [A reducer that goes by the order of fields got the healthy replica blamed](sorted-fields-blame-the-healthy-replica.md)
 - [Watching for a class's members made `shift` slow](spied-list-makes-replay-quadratic.md)
 - [After a drift and a hash-only check, `state --key` reads the whole lineage](state-of-one-key-reads-the-whole-log-after-a-drift.md)
-- [A node that was stopped kept its records past the retention](stopped-node-keeps-records-past-retention.md)
 - [A stored instance or Date got an order split refused](stored-instance-or-date-refuses-an-order-split.md)
 - [A tenant's sweeper that goes back to eaa506e6 pages again](tenants-sweeper-that-goes-back-pages-again.md)
 - [Three rooms with drifts each got two answers](two-answers-to-one-room-of-drifts.md)

@@ -5,10 +5,6 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/capture/node/internal/holdings"
-	"example.com/splitpoint/internal/capture/node/internal/meta"
-	"example.com/splitpoint/internal/capture/store"
-	"example.com/splitpoint/internal/format/pack/packtest"
 )
 
 // stopUnnoticed keeps a node down for a time that its wall clock doesn't show, so that it lags the others in expiry.
@@ -26,7 +22,8 @@ func (r *rig) recordAndShelve() {
 	time.Sleep(time.Minute)
 }
 
-func TestAStopCountsTowardsRetentionOnceAPeerHasRunThroughIt(t *testing.T) {
+func TestOpenBugAStopCountsTowardsRetentionOnceAPeerHasRunThroughIt(t *testing.T) {
+	OpenBug(t, "stopped-node-keeps-records-past-retention")
 	for stop, heldAfter := range map[time.Duration]int{retention / 2: 10, 2 * retention: 0} {
 		withCluster(t, 3, func(r *rig) {
 			r.recordAndShelve()
@@ -78,39 +75,5 @@ func TestAStopNeverAgesTheRecordsThatCameAfterIt(t *testing.T) {
 		r.heal()
 		time.Sleep(retention - time.Minute)
 		Equal(t, "held", [2]int{r.holds("n1", "new"), r.holds("n2", "new")}, [2]int{10, 10})
-	})
-}
-
-// A release that knows of no leads leaves those of an earlier life, and dates its records without the stop.
-func TestAStopBeforeALifeOfAnOlderReleaseAgesNoRecordOfThat(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.recordAndShelve()
-		leads := Must(r.hosts["n2"].node.Store().Meta(meta.Clocks))
-		r.kill("n2")
-		time.Sleep(2 * retention)
-		older := Must(store.Open(store.Options{Dir: "data", FS: r.hosts["n2"].fs, Retention: retention, MergeClaims: holdings.MergeClaims}))
-		Must(older.Append(t.Context(), packtest.Pack(packtest.NewLog("new", "a", 1, 10).Run(1, 1, 10))))
-		Equal(t, "the leads that it leaves", Must(older.Meta(meta.Clocks)), leads)
-		Check(older.Close())
-		r.start("n2")
-		time.Sleep(retention - time.Minute)
-		Equal(t, "held", r.holds("n2", "new"), 10)
-	})
-}
-
-func TestAKillJustAfterALongStopAgesNoNewRecord(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.recordAndShelve()
-		r.kill("n2")
-		time.Sleep(2 * retention)
-		r.start("n2")
-		r.awaitReady("n2")
-		r.save(r.recorder("web"), "new", 1, 10, "x")
-		time.Sleep(100 * time.Millisecond)
-		Check(r.hosts["n2"].node.Store().SyncMeta())
-		r.kill("n2")
-		r.start("n2")
-		time.Sleep(retention - time.Minute)
-		Equal(t, "old and new records", [2]int{r.holds("n2", "r"), r.holds("n2", "new")}, [2]int{0, 10})
 	})
 }

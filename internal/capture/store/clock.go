@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,17 +12,11 @@ import (
 
 // clock is what retention goes by. It starts out as the wall clock, but then runs
 // steadily, so that a wall clock which leaps can't expire records early. Only the
-// time between two runs has to come from the wall clock, and little of it counts
-// unless the node learns better (Store.CountStop).
+// time between two runs has to come from the wall clock, and little of it counts.
 type clock struct {
-	began, steady time.Time     // at the start: the monotonic clock, and this one
-	lastUsed      time.Time     // see Store.LastUsed
-	lastLead      time.Duration // see Store.LastLead
+	began, steady time.Time // at the start: the monotonic clock, and this one
+	lastUsed      time.Time // see Store.LastUsed
 	saved         atomic.Int64
-	skipped       atomic.Int64 // how much more of the last stop counts than did at the start
-
-	mu       sync.Mutex  // held while skipped changes
-	isPinned atomic.Bool // a new record may have been dated by it, and so it skips no more
 }
 
 // mostDowntime is the share of the retention that one stop can count for.
@@ -38,47 +31,7 @@ func (s *Store) Now() time.Time { return s.clock.now() }
 // LastUsed returns the wall clock's last reading in the store as it was found, or the zero Time.
 func (s *Store) LastUsed() time.Time { return s.clock.lastUsed }
 
-// LastLead returns how far that reading was ahead of the store's own clock. Every release keeps both.
-func (s *Store) LastLead() time.Duration { return s.clock.lastLead }
-
-func (c *clock) now() time.Time { return c.steady.Add(c.uptime() + time.Duration(c.skipped.Load())) }
-
-// Steady is Now without what CountStop has added, and so measures time that passes while the store is open.
-func (s *Store) Steady() time.Time { return s.clock.steady.Add(s.clock.uptime()) }
-
-// CountStop puts Now at least so far ahead of Steady, since the last stop has turned out to be that much longer.
-// It does nothing once the store has been given records, which would then expire early.
-func (s *Store) CountStop(longer time.Duration) {
-	c := &s.clock
-	if c.isPinned.Load() || int64(longer) <= c.skipped.Load() {
-		return
-	}
-	_ = s.Flush(s.calls.closing) // so that what was replayed is dated before the stop. If that fails, it only stays longer.
-	c.mu.Lock()
-	if !c.isPinned.Load() {
-		c.skipped.Store(max(int64(longer), c.skipped.Load()))
-	}
-	c.mu.Unlock()
-	if s.calls.enter() == nil { // so that whatever the index is told from now on is never durable without it
-		defer s.calls.leave()
-		_ = s.health.Fail(s.saveClock())
-	}
-}
-
-// pin comes before a record from outside is dated.
-func (c *clock) pin() {
-	if !c.isPinned.Load() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.isPinned.Store(true)
-	}
-}
-
-// ArrivedAgo returns the Block.Arrived of a peer's block of some age.
-func (s *Store) ArrivedAgo(age time.Duration) time.Time {
-	s.clock.pin()
-	return s.Now().Add(-age)
-}
+func (c *clock) now() time.Time { return c.steady.Add(c.uptime()) }
 
 // Clock returns a Now that outlives the store, since a store that has failed can't save its reading.
 // It is nil if the disk may have been changed for another.
@@ -86,7 +39,7 @@ func (s *Store) Clock() func() time.Time {
 	if errors.Is(s.Err(), ErrStale) {
 		return nil
 	}
-	began, steady := s.clock.began, s.clock.steady.Add(time.Duration(s.clock.skipped.Load()))
+	began, steady := s.clock.began, s.clock.steady
 	return func() time.Time { return steady.Add(time.Since(began)) }
 }
 
@@ -101,7 +54,6 @@ func (s *Store) startClock() error {
 	if saved != nil {
 		in := field.NewReader(saved)
 		steady, s.clock.lastUsed = time.Unix(0, int64(in.Uint())), time.Unix(0, int64(in.Uint()))
-		s.clock.lastLead = s.clock.lastUsed.Sub(steady)
 	}
 	if s.options.Clock != nil {
 		s.clock.steady = s.options.Clock()

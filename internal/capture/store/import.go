@@ -27,7 +27,6 @@ func (s *Store) Import(blocks []Block) (err error) {
 		return err
 	}
 	defer s.calls.leave()
-	s.clock.pin()
 	var size int64
 	blocks = slices.Clone(blocks)
 	for i := range blocks {

@@ -27,7 +27,6 @@ func (w *Wear) Shown(peer string) protocol.Wear {
 type Word struct {
 	Ready, MapInDoubt bool
 	Broken            time.Duration
-	Clock             time.Time // or zero
 }
 
 // Exchange shows a peer this node's wear, and takes in what the peer knows.
@@ -68,7 +67,7 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 		w.proven.Store(true)
 	}
 	w.hearDoubt(peer.Name(), &reply)
-	return Word{Ready: reply.Votes, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken, Clock: reply.StoreTime()}, err
+	return Word{Ready: reply.Votes, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken}, err
 }
 
 // learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,

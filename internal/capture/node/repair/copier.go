@@ -174,7 +174,7 @@ func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.Cop
 		if err != nil {
 			return nil, 0, err
 		}
-		blocks[i] = store.Block{Data: b.Block, Arrived: c.store.ArrivedAgo(b.Age), Opened: opened}
+		blocks[i] = store.Block{Data: b.Block, Arrived: c.store.Now().Add(-b.Age), Opened: opened}
 		c.bytes.Add(uint64(len(b.Block)))
 	}
 	return blocks, int(reply.Answered), nil

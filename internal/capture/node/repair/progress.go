@@ -35,7 +35,7 @@ type Progress struct {
 type Standing interface {
 	// Update changes the progress with a peer.
 	Update(peer string, change func(*Progress))
-	// HeardFrom notes that a peer has witnessed the node's disk. The time is by Store.Steady.
+	// HeardFrom notes that a peer has witnessed the node's disk. The time is by the store's clock.
 	HeardFrom(peer string, asked time.Time, word diskid.Word)
 	// HasHeard reports whether it has, since the node started.
 	HasHeard(peer string) bool

@@ -224,7 +224,7 @@ func (f *follower) showWear(ctx context.Context) error {
 		}
 		f.hasRoll.Store(true)
 	}
-	asked := f.store.Steady()
+	asked := f.store.Now()
 	word, err := f.wear.Exchange(ctx, f.peer)
 	if err == nil {
 		f.standing.HeardFrom(f.peer.Name(), asked, word)

@@ -21,7 +21,6 @@ const (
 	Patrols    = "patrols"    // from level 1, a map: the room at which repair's patrol of each peer goes on
 	OpenRooms  = "open rooms" // from level 3, a holdings.Bookmark: the rooms with runs that are open, or only sealed
 	Surveyed   = "surveyed"   // from level 3, another: the rooms that are damaged, or belong elsewhere
-	Clocks     = "clocks"     // how far the wall clock and the peers' clocks are ahead of the store's
 	Place      = "place/"     // and a peer's name: how far repair has followed that peer
 
 	Founded      = "founded"      // int64: when the cluster began, if it did so on a release that notes that
