@@ -218,8 +218,9 @@ func (r *rebuilder) take(records []*timeline.Entry) error {
 // requireStartOutweighs fails if a load that has changed the state may be right, and the path's start wrong.
 func (r *rebuilder) requireStartOutweighs(load *timeline.Entry) error {
 	isOpening := load.Pos == 1 && sourceOf(r.forest.At(history.Place{Replica: load.Log.Replica, Pos: load.Pos})) == nil
+	isStartInDoubt := r.startsAtExpiry || r.startIsTaken && isOpening
 	switch {
-	case !r.startsAtExpiry && !(r.startIsTaken && isOpening) || sumOf(r.state.hashes()) == r.drifts.sum:
+	case !isStartInDoubt || sumOf(r.state.hashes()) == r.drifts.sum:
 		return nil
 	case r.startsAtExpiry:
 		return fmt.Errorf("%w: the load at position %d of replica %q changes the state, and may mend what went wrong before retention begins; give --since to say which state was sound",
