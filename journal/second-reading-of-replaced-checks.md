@@ -150,3 +150,20 @@ A second model read the checks that [these](untraced-snapshots.md) [rules](bugs/
 | `TestAFaultThatOnlyOneLogHoldsIsNoDriftOfALaterLog` | The listing may be empty if the late log gives neither the key nor its state. | **Still looser.** The room and the page must still give the fault, and nothing else. |
 | The deployments' `mayBeStored` | It now also covers a loader with no `from` beside two old replicas. Such a room may be only suspected. | **Still looser.** It is then asked again with opening restores, and held to the whole test. |
 | `tools/faultcheck`'s planted skip | The next round now uses the skipped key, so no skip on a cold key is planted on real processes there. | **An easier load, still.** Opening restores would bring it back. Its lines, digests and positions all assume that each record is an event. |
+
+## The store, the readers, the registry and the packages
+
+Four models that had made none of these changes read the other checks that v0.7 replaced. They found the rest as strict, and these looser.
+
+| Check | Reading | Now |
+| --- | --- | --- |
+| `TestAPassTakesSpareTimeUntilItIsBehind` | It lacks the crowded case of the test that it replaced, and doesn't bound CPU. | As read |
+| The simulation's `ErrExpired` | Any old unacknowledged record of a replica excuses it, whatever the position. | As read |
+| The crowded schedules | They leave out lone copies beside repeats, which [an open bug](bugs/expired-repeat-is-passed-in-silence.md) fails. | Only that bug's test covers it. |
+| `TestASilentNodeCostsAFleetWithARegistryOneWait` | 600 ms, where it was 100. A wait is justified, but nothing forbids the old bound. | **Still looser.** It is the cost of [a fix](bugs/server-that-one-node-knows-is-passed-over.md). |
+| The script of [rows that are deleted after a seal](bugs/rows-deleted-after-a-seal-let-a-held-room-agree.md) | It no longer covers rows that are deleted after a seal has failed. | A test pins that as a limit. |
+| The refill beside a drained node | It dropped the case in which that node stays on. | As read |
+| `upkeep.txtar`, `frozen.txtar` | Any other output passed for a shortened export, and a tail wasn't tied to its replica. | **Tightened** to the exact ranges |
+| The Node package's `exact.test.ts` | It had dropped its cases of `structuredClone`. | **Restored** |
+
+The benchmarks' big rooms now log a check after their first event, since a start with no restore is a guess. That is an easier load, so runs from before and after can differ by it.
