@@ -1089,6 +1089,7 @@
 - [A repeated batch was blamed on its last event](repeated-batch-is-blamed-on-its-last-event.md)
 - [A replica that keeps losing keys hangs `bisect`](repeated-drifts-with-hash-checks-hang-bisect.md)
 - [Repeats of a held state went to one process](repeats-of-a-held-state-go-to-one-process.md)
+- [The sweeper forgot that a closed replica differed, and the room agreed without it](replica-that-is-apart-is-forgotten-before-it-expires.md)
 - [A replica that was only behind was listed as differing](replica-that-is-behind-at-a-late-start-is-listed-as-differing.md)
 - [A replica that moved after a gap keeps its room listed as unwatched](replica-that-moved-after-a-gap-stays-listed.md)
 - [A replica that repeats its log takes quadratic time](replica-that-repeats-its-log-takes-quadratic-time.md)
