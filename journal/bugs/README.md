@@ -1366,6 +1366,10 @@
 - [A failover kept the registry's generation](failover-keeps-the-registrys-generation.md)
 - [The registry kept a useless connection, or never made one](registry-keeps-a-useless-connection.md)
 
+## Fixed, tested in `tools/faultcheck`
+
+- [`compare` took a recorder that had just left for one that had vouched](census-takes-a-recorder-that-left-for-heard.md)
+
 ## Fixed, with no Go test named
 
 - [`agree` overtakes the opening of a move with no close](agree-overtakes-the-opening-of-a-move-with-no-close.md)

@@ -92,7 +92,8 @@ func (s *census) FreshHead(ctx context.Context, room string, replicas []string) 
 	fresh := map[protocol.Session]bool{}
 	var worthAWait []protocol.Session
 	for _, session := range v.toFlush(replicas, nil) {
-		if v.live[session] && (anyVouchWillDo || !s.hasMissedIt(session)) {
+		// A muster lists no recorder that has taken leave, so the vouch's own time counts too.
+		if !v.vouched[session].Before(s.began) && (anyVouchWillDo || !s.hasMissedIt(session)) {
 			continue
 		} else if _, was := s.inVain.Load(session); !was {
 			worthAWait = append(worthAWait, session)
