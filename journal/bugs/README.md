@@ -9,6 +9,7 @@
 - [`bisect` agreed after a replica had moved to a server that was cut off](agree-over-unheard-move.md)
 - [`agree` passes over an event that can't be replayed (open in part)](agree-passes-over-an-event-that-cannot-be-replayed.md)
 - [A room that has not been swept takes a full scan](an-unswept-room-takes-a-full-scan.md)
+- [A backlog outlasts full disks by six retentions (open)](backlog-outlasts-full-disks.md)
 - [A busy room that is shed can't be asked about (open)](busy-room-that-is-shed-cannot-be-asked-about.md)
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
