@@ -24,5 +24,6 @@ func TestAVisitsSmallReadsOfOneBlockTakeOneCall(t *testing.T) {
 			return err
 		}))
 		Equal(t, "calls", r.work(protocol.Read.Method).Calls-before, uint64(1))
+		Equal(t, "records", client.RecordsFetched(visit, "r"), 10)
 	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/succession"
@@ -18,6 +19,8 @@ type visit struct {
 	learnt
 	room string
 	turn chan struct{}
+
+	records atomic.Int64 // in all its blocks
 }
 
 type visitKey struct{}
@@ -32,6 +35,23 @@ func visitOf(ctx context.Context, room string) *visit {
 		return v
 	}
 	return nil
+}
+
+// RecordsFetched counts those in the blocks that the reads of a visit have fetched.
+func RecordsFetched(ctx context.Context, room string) int {
+	if v := visitOf(ctx, room); v != nil {
+		return int(v.records.Load())
+	}
+	return 0
+}
+
+// count takes a nil visit too.
+func (v *visit) count(blocks []fetched) {
+	for i := 0; i < len(blocks) && v != nil; i++ {
+		for j := range blocks[i].Extents {
+			v.records.Add(int64(blocks[i].Extents[j].Len()))
+		}
+	}
 }
 
 // atHand returns where a visit or a question keeps a room's blocks, or nil.

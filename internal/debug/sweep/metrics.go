@@ -14,7 +14,7 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	s.mu.Lock()
 	s.takeStockIfDue() // or the gauges could lag behind what `splits` lists
 	streamed, referrals, watchBytes := s.streamed, maps.Clone(s.streamed.referrals), s.watchBytes
-	streamsLag := s.streamsLag(time.Now())
+	streamsLag, accounts := s.streamsLag(time.Now()), maps.Clone(s.accounts)
 	lanes := map[string]lane{}
 	for name, l := range s.lanes() {
 		lanes[name] = *l
@@ -47,6 +47,12 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	}
 	for why, times := range referrals {
 		m.Counter("sweeper_referrals_total", "Times that such a comparison has asked for a visit.", float64(times), "why", why)
+	}
+	for why, a := range accounts {
+		m.Counter("sweeper_reason_visits_total", "Visits that have ended, by their reason.", float64(a.visits), "why", why)
+		m.Counter("sweeper_reason_seconds_total", "The time that those have lasted, waits included.", a.took.Seconds(), "why", why)
+		m.Counter("sweeper_reason_new_records_total", "Records that were new to those, as far as the stream had counted.", float64(a.fresh), "why", why)
+		m.Counter("sweeper_reason_fetched_records_total", "Records in the blocks that those have fetched.", float64(a.fetch), "why", why)
 	}
 	m.Counter("sweeper_new_splits_total", "Splits that it was the first to find.", float64(status.NewSplits))
 	m.Counter("sweeper_visits_total", "Visits to rooms.", float64(status.Visits))
