@@ -75,6 +75,24 @@ func TestATinyDayIsGradedAndReadBack(t *testing.T) {
 	Equal(t, "left behind", len(Must(filepath.Glob(filepath.Join(dir, "*")))), 0)
 }
 
+func TestOldRoomsOutliveTheirPastAndAreGraded(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	old := strings.Fields("--packed 0 --rate 50000 --old-rooms 2000 --age 0.002 --pages 3")
+	cmd := exec.CommandContext(t.Context(), os.Args[0], slices.Concat([]string{"bench", "day", "--json", "--dir", dir, "--spools", dir}, tinyDay, old)...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	stdout, err := cmd.Output()
+	var f day.Figures
+	if err != nil || json.Unmarshal(stdout, &f) != nil {
+		t.Fatalf("%v\n%s", err, &stderr)
+	}
+	const pastRecords = 3 * 4000 // of the busiest room alone
+	if !f.PastSwept || f.ReadBack.Records < pastRecords || f.ReadBack.Err() != nil {
+		t.Errorf("the past was swept: %v; read back %+v\n%s", f.PastSwept, f.ReadBack, &stderr)
+	}
+}
+
 // forgetful has lost the last record of one log in each room.
 type forgetful struct{ source.Source }
 

@@ -37,6 +37,7 @@ type Figures struct {
 	Stockouts       int64   `json:"stockouts"`   // times that the packs ran out
 	JoinWaitSeconds float64 `json:"join_wait_s"` // see bench.Backdrop.JoinWait
 	Drained         bool    `json:"drained"`     // all that was offered was saved within the patience
+	PastSwept       bool    `json:"past_swept"`  // before the day
 	DrainSeconds    float64 `json:"drain_s"`
 	SetUpSeconds    float64 `json:"set_up_s"`
 	ReadSeconds     float64 `json:"read_s"`

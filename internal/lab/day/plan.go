@@ -70,6 +70,7 @@ func (o *Options) plan() *plan {
 		Session: meanGap(o.Loads * o.Scale / p.realRooms), StoreEvery: meanGap(o.Checks * o.Scale / checksOfAStore / p.realRooms),
 		WarmUp: o.WarmUp, Duration: o.Duration, Surge: o.Surge, Patience: o.Patience,
 		Program: o.Program, BisectFlags: []string{"--timing"}, ExportMissedTo: o.ExportMissedTo,
+		Past: fleet.Past{Rooms: o.scaled(o.OldRooms), Age: o.Age}, Retention: o.Retention,
 	}
 	p.backdrop = bench.BackdropOptions{
 		Seed: o.Seed, Rates: packed, Senders: max(fewestPackedServers, servers-realServers), Small: values.Small,

@@ -42,7 +42,7 @@ func TestEachPartGetsItsOwnCoresIfThereAreEnough(t *testing.T) {
 		for i := range all {
 			all[i] = uint64(i)
 		}
-		l, err := divideCores(all, 3, each)
+		l, err := divideCores(all, 3, each, 0)
 		if err != nil {
 			return "refused"
 		}

@@ -73,6 +73,11 @@ func (f *Figures) addAnswerTargets() {
 	}
 	f.measured("page p99, worst quarter", f.worst(func(p *Phase) float64 { return p.Pages.P99 }), goal, "ms")
 	f.measured("  less waits for a skip", f.worst(func(p *Phase) float64 { return p.PromptPages.P99 }), goal, "ms")
+	for _, p := range f.Phases {
+		if p.Name == downPhase {
+			f.measured(fmt.Sprintf("  with a node down (%d)", p.PromptPages.Count), p.PromptPages.P99, goal, "ms")
+		}
+	}
 	for _, form := range f.Options.Forms {
 		asked := pages.where(func(o fleet.Outcome) bool { return o.Form == form })
 		if form == "bare" { // which a silent server may keep from proving that its split is the earliest
@@ -141,6 +146,7 @@ func (f *Figures) addLimits() {
 	}
 	l := f.Layout
 	limit(f.Options.Surge > 1 && f.Options.Packed > 0, "packed senders can't shed rooms, as recorders do: use --overload")
+	limit(f.Options.scaled(f.Options.OldRooms) > 0 && !f.PastSwept, "the day began before the sweepers had swept the old rooms")
 	limit(f.Stockouts > 0, "the packs ran out %d times", f.Stockouts)
 	limit(f.JoinWaitSeconds > f.Options.Duration.Seconds()/20, "late packs waited %.0f s for a core to be joined on", f.JoinWaitSeconds)
 	unmade := f.worst(func(p *Phase) float64 { return ratio(float64(p.Fleet.Unmade), float64(p.Fleet.Records+p.Fleet.Unmade)) })

@@ -61,6 +61,7 @@ func (r *room) damage(kind report.Kind) bool {
 	}
 	p.victim.damaged = true
 	r.Fault.Replica, r.Fault.victim = p.victim.Replica, p.victim.run
+	r.Fault.carriers = []*run{p.victim.run}
 	for _, c := range running[1:] {
 		r.Fault.witnesses = append(r.Fault.witnesses, c.run)
 	}

@@ -60,6 +60,7 @@ func (j judge) refusal(report *report.Report) (Grade, error) {
 	if report.Lead == nil {
 		return Refused, nil
 	}
+	j.truth = j.episodeOf(report.Lead, j.To)
 	// A lead's range may end before the split heals.
 	if err := cmp.Or(j.names(report.Lead), locates(report.Lead), j.mayCallHealed(report.Lead)); err != nil {
 		return Wrong, fmt.Errorf("its lead: %w", err)

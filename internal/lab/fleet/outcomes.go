@@ -15,6 +15,7 @@ type Outcome struct {
 	AwaitedLoad   bool // it waited for a replica that was between two servers
 	Healthy       bool // it asks about a healthy room
 	Live          bool // that room is loaded
+	Old           bool // the room has a past
 	Touched       bool // a sick server held a log or a record of the room
 
 	Grade       Grade
@@ -43,7 +44,7 @@ func (f *Fleet) Results() (*Figures, []Outcome) {
 	var outcomes []Outcome
 	for _, a := range d.onCall.answers {
 		o := Outcome{
-			Room: a.Room, Timing: a.Timing,
+			Room: a.Room, Old: a.Old, Timing: a.Timing,
 			Healthy: a.Topic == healthyLive || a.Topic == healthyClosed, Live: a.Topic == healthyLive, Touched: a.Rooms == touchedRooms,
 			Grade: a.Grade, HasLead: a.hasLead, Asked: a.From, Took: a.took(), ToFirstWord: a.toFirstWord(), Spent: a.spent(),
 			AwaitedParent: a.AwaitedParent, AwaitedLoad: a.waitedFor("a replica that may be loading"),
@@ -56,15 +57,15 @@ func (f *Fleet) Results() (*Figures, []Outcome) {
 	return figures, outcomes
 }
 
-// Listings has one for each fault, but for those in rooms that a sick server held meanwhile. Call it right after JudgeSweepers.
+// Listings has one for each fault of the day, but for those in rooms that a sick server held meanwhile. Call it right after JudgeSweepers.
 func (f *Fleet) Listings() (all []Listing) {
 	f.day.eachFault(func(t *truth) {
-		first, found := f.day.firstListed.Load(t.Room)
+		first, found := f.day.firstListed.Load(t.Fault)
 		meanwhile := period{t.Fault.Planted, time.Now()}
 		if found {
-			meanwhile.To = first.(time.Time)
+			meanwhile.To = first.(post).at
 		}
-		if !t.touched(meanwhile) && !t.Fault.wasOnlyLate(meanwhile.To) {
+		if !t.Fault.InPast && !t.touched(meanwhile) && !t.Fault.wasOnlyLate(meanwhile.To) {
 			all = append(all, Listing{Planted: meanwhile.From, Took: meanwhile.To.Sub(meanwhile.From), Absent: !found, InStorm: t.Fault.InStorm})
 		}
 	})

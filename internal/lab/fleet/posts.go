@@ -106,7 +106,7 @@ func (l *listing) whyAbsent(t *truth) error {
 	return fmt.Errorf("no sweeper has told of a fault of the kind %s", t.Fault.Kind)
 }
 
-// list runs `splits`, and notes the rooms that it has for the first time.
+// list runs `splits`, and notes the faults that it has for the first time.
 func (d *day) list() (*listing, error) {
 	args := []string{"splits", "--json"}
 	if d.Shards > 1 {
@@ -118,7 +118,9 @@ func (d *day) list() (*listing, error) {
 		return nil, errors.Join(failure, err)
 	}
 	for _, split := range l.Splits {
-		d.firstListed.LoadOrStore(roomOf(split), now)
+		if f := d.faultOf(post{split, now}); f != nil {
+			d.firstListed.LoadOrStore(f, post{split, now})
+		}
 	}
 	return l, nil
 }
@@ -166,27 +168,49 @@ func (d *day) awaitSweepers(ctx context.Context, posts *Posts) (*listing, error)
 
 // allTold reports whether every fault is both listed and posted.
 func (d *day) allTold(l *listing, posts *Posts) bool {
-	listed, posted := map[string]bool{}, map[string]bool{}
-	for _, split := range l.Splits {
-		listed[roomOf(split)] = true
+	listed, posted := map[*fault]bool{}, map[*fault]bool{}
+	for _, split := range d.withExpired(l) {
+		listed[d.faultOf(split)] = true
 	}
 	if posts == nil { // they go to another process
 		posted = listed
 	} else {
 		for _, p := range posts.all() {
-			posted[roomOf(p.body)] = true
+			posted[d.faultOf(p)] = true
 		}
 	}
 	all := true
-	d.eachFault(func(t *truth) { all = all && listed[t.Room] && posted[t.Room] })
+	d.eachFault(func(t *truth) { all = all && listed[t.Fault] && posted[t.Fault] })
 	return all
 }
 
-// roomOf returns the room of a post or a listed split.
-func roomOf(body []byte) string {
-	var named struct{ Room string }
-	_ = json.Unmarshal(body, &named) // judgeFindings tells of a malformed one
-	return named.Room
+// faultOf returns the one that a post or a listed split is about, or nil.
+func (d *day) faultOf(p post) *fault {
+	var f finding
+	_ = json.Unmarshal(p.body, &f) // judgeFindings tells of a malformed one
+	known, found := d.truths.Load(f.Room)
+	if !found {
+		return nil
+	}
+	t := known.(sharedTruth)
+	t.Lock()
+	defer t.Unlock()
+	return t.episodeOf(f.culprit(), p.at).Fault
+}
+
+// withExpired returns the listed splits and, as they were first listed, those that expiry may have taken off the list.
+func (d *day) withExpired(l *listing) (splits []post) {
+	now, still := time.Now(), map[*fault]bool{}
+	for _, split := range l.Splits {
+		splits = append(splits, post{split, now})
+		still[d.faultOf(post{split, now})] = true
+	}
+	for key, first := range d.firstListed.Range {
+		if f := key.(*fault); d.Retention > 0 && now.Sub(f.Planted) > d.Retention && !still[f] {
+			splits = append(splits, first.(post))
+		}
+	}
+	return splits
 }
 
 // judgeSweepers grades all that the sweepers have posted and list.
@@ -195,11 +219,7 @@ func (d *day) judgeSweepers(ctx context.Context, posts *Posts) error {
 	if err != nil {
 		return err
 	}
-	var splits []post
-	for _, split := range listing.Splits {
-		splits = append(splits, post{split, time.Now()})
-	}
-	if err := d.judgeFindings(listed, splits, listing); err != nil || posts == nil {
+	if err := d.judgeFindings(listed, d.withExpired(listing), listing); err != nil || posts == nil {
 		return err
 	}
 	return d.judgeFindings(posted, posts.all(), listing)
@@ -207,7 +227,7 @@ func (d *day) judgeSweepers(ctx context.Context, posts *Posts) error {
 
 // judgeFindings grades those in this run's rooms. A fault that has none counts as refused.
 func (d *day) judgeFindings(topic Topic, findings []post, last *listing) error {
-	found := map[string]bool{}
+	found := map[*fault]bool{}
 	for _, p := range findings {
 		var f finding
 		if err := json.Unmarshal(p.body, &f); err != nil {
@@ -216,13 +236,13 @@ func (d *day) judgeFindings(topic Topic, findings []post, last *listing) error {
 		if !strings.HasPrefix(f.Room, d.prefix) {
 			continue
 		}
-		found[f.Room] = true
+		found[d.faultOf(p)] = true
 		known, _ := d.truths.LoadOrStore(f.Room, sharedTruth{&truth{Room: f.Room}, new(sync.Mutex)}) // a server's probe is healthy
 		a := f.grade(topic, p, known.(sharedTruth))
 		d.onCall.asking.Go(func() { d.onCall.note(a) })
 	}
 	d.eachFault(func(t *truth) {
-		if found[t.Room] || t.Fault.wasOnlyLate(time.Now()) {
+		if found[t.Fault] || t.Fault.wasOnlyLate(time.Now()) {
 			return
 		}
 		a := &answer{question: question{Topic: topic, Room: t.Room}, period: period{t.Fault.Planted, time.Now()}, Reason: absent}
@@ -233,28 +253,34 @@ func (d *day) judgeFindings(topic Topic, findings []post, last *listing) error {
 }
 
 // grade judges a finding as the answer to a question that was asked when the fault was planted.
-func (f *finding) grade(topic Topic, p post, t sharedTruth) *answer {
-	t.Lock()
-	defer t.Unlock()
+func (f *finding) grade(topic Topic, p post, shared sharedTruth) *answer {
+	shared.Lock()
+	defer shared.Unlock()
+	t := shared.episodeOf(f.culprit(), p.at)
 	a := &answer{question: question{Topic: topic, Room: f.Room}, period: period{p.at, p.at}, Said: p.body}
 	if t.Fault != nil && t.Fault.Planted.Before(p.at) {
 		a.From = t.Fault.Planted
 	}
-	if f.Kind == report.Drift {
-		f.Between = &[2]history.Pos{0, f.Pos}
-	}
-	grade, why := judge{truth: t.truth, period: a.period}.post(&f.Culprit)
-	a.settle(t.truth, grade, why)
+	grade, why := judge{truth: t, period: a.period}.post(f.culprit())
+	a.settle(t, grade, why)
 	return a
 }
 
-// eachFault visits the truth of each room that has had a fault, under its lock.
+func (f *finding) culprit() *report.Culprit {
+	c := f.Culprit
+	if f.Kind == report.Drift {
+		c.Between = &[2]history.Pos{0, f.Pos}
+	}
+	return &c
+}
+
+// eachFault visits each episode of each room, under its lock.
 func (d *day) eachFault(visit func(*truth)) {
 	for _, known := range d.truths.Range {
 		t := known.(sharedTruth)
 		t.Lock()
-		if t.Fault != nil {
-			visit(t.truth)
+		for _, then := range t.episodes() {
+			visit(then)
 		}
 		t.Unlock()
 	}

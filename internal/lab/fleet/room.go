@@ -276,15 +276,27 @@ func (r *room) proceed() {
 	}
 }
 
-// place has a replica begin to load a snapshot, on a server that has no other. One load in ten takes seconds.
 func (r *room) place(seat int, snapshot holding) *replica {
+	return r.placeOn(r.freeServer(), seat, snapshot)
+}
+
+// freeServer picks one that has no replica of the room.
+func (r *room) freeServer() *server {
 	s := pick(r.random, r.day.servers)
 	for s.state != serving || slices.ContainsFunc(r.replicas, func(c *replica) bool { return c.Pod == s.pod }) {
 		s = pick(r.random, r.day.servers)
 	}
+	return s
+}
+
+// placeOn has a replica begin to load a snapshot. One load in ten takes seconds.
+func (r *room) placeOn(s *server, seat int, snapshot holding) *replica {
 	name := "replica-" + string(rune('a'+seat))
 	if r.PodNames {
 		name = s.pod
+		if r.day.began.IsZero() && r.Old { // a few servers stand for all that the past had
+			name = fmt.Sprintf("%s.%d", s.pod, len(r.Runs))
+		}
 	}
 	takes := between(r.random, 0, 200*time.Millisecond)
 	if r.random.IntN(10) == 0 {

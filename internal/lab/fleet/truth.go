@@ -20,7 +20,37 @@ type truth struct {
 	ListsStates  bool   `json:"lists_states"` // its restores and checks give values, not a hash
 	OwnHashes    bool   `json:"own_hashes"`   // it records the product's own hashes, and pages with them
 	Runs         []*run `json:"runs"`
-	Fault        *fault `json:"fault,omitempty"` // a room has at most one, so that each difference has one cause
+	Fault        *fault `json:"fault,omitempty"` // a room has at most one at a time, so that each difference has one cause
+
+	// An Old room has a [Past]. Its Earlier faults were all healed, and its lost servers sealed, before SoundSince.
+	Old        bool      `json:"old,omitempty"`
+	Earlier    []*fault  `json:"earlier,omitempty"`
+	SoundSince time.Time `json:"sound_since,omitzero"`
+}
+
+// episodes has the truth as it was during each of the room's faults, the latest first.
+func (t *truth) episodes() (all []*truth) {
+	if t.Fault != nil {
+		all = append(all, t)
+	}
+	for _, f := range slices.Backward(t.Earlier) {
+		then := *t
+		then.Fault = f
+		all = append(all, &then)
+	}
+	return all
+}
+
+// episodeOf returns the truth during the fault that a culprit names, or else during the last one before some time.
+func (t *truth) episodeOf(c *report.Culprit, at time.Time) *truth {
+	episodes := slices.DeleteFunc(t.episodes(), func(then *truth) bool { return then.Fault.Planted.After(at) })
+	for _, then := range episodes {
+		f := then.Fault
+		if f.Kind == c.Kind && f.hasEvents(c) && f.mayBlame(c.Replica) && (c.Kind != report.Drift || slices.Contains(c.Keys, f.Key)) {
+			return then
+		}
+	}
+	return append(episodes, t)[0]
 }
 
 // sharedTruth is a truth with the lock under which its room changes it.
@@ -62,6 +92,7 @@ type fault struct {
 	CameLate time.Time `json:"came_late,omitzero"`
 	// InStorm says that it is one of a bad build's many, for which nobody is paged.
 	InStorm bool `json:"in_storm,omitempty"`
+	InPast  bool `json:"in_past,omitempty"` // before the day
 	// Heirs are the replicas that have loaded a snapshot with the damage.
 	Heirs []string `json:"heirs,omitempty"`
 	// FirstAlike is when all the room's replicas first had the damage, or none did. AlikeSince is zero while they differ.
@@ -69,6 +100,7 @@ type fault struct {
 	AlikeSince time.Time `json:"alike_since,omitzero"`
 
 	victim    *run
+	carriers  []*run // all that have had the damage
 	witnesses []*run // the others that were running
 }
 
