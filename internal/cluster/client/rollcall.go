@@ -86,6 +86,9 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 		if m.MaySave(unheard) || len(pending) == 0 {
 			continue
 		}
+		if len(call.awaited()) == 0 && c.rowsTellAll(room, scopesOf(call.registries())) {
+			break
+		}
 		// The last node or zone may be paused. Or it may be waiting for a recorder that it alone knows, so it is asked for its lists.
 		lingered := time.Now().Add(lingerFor)
 		news = c.newsOf(ctx, pending, call.roll)
