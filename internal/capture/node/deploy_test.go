@@ -41,7 +41,7 @@ func TestLogsAreOpenedAgainWithNoCallsOfTheirOwn(t *testing.T) {
 			next := r.recorder("next")
 			giveAll(next, rooms, records+1, 40, "y")
 			Check(next.Close(r.soon()))
-			Equal(r.T, "the calls about one log", int(r.work(protocol.Checkpoint.Method).Calls+r.work(protocol.Read.Method).Calls), 0)
+			Equal(r.T, "the calls about one log", int(r.work(protocol.Checkpoint.Method).Calls+r.work(protocol.Read.Method).Calls+r.work(protocol.ReadShort.Method).Calls), 0)
 			r.expectSound(fmt.Sprintf("x1-%d y%d-40 closed", records, records+1))
 		})
 	}
@@ -90,7 +90,9 @@ func TestManyOpeningsPassACoordinatorThatIsCutOffFromItsPeers(t *testing.T) {
 
 func TestManyShortRunsAreGoneOnFromWithNoReadAndComparedInOne(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		reads := func() int { return int(r.work(protocol.Checkpoint.Method).Calls + r.work(protocol.Read.Method).Calls) }
+		reads := func() int {
+			return int(r.work(protocol.Checkpoint.Method).Calls + r.work(protocol.Read.Method).Calls + r.work(protocol.ReadShort.Method).Calls)
+		}
 		for n := 1; n <= 12; n++ {
 			r.record("r", n, n, "x")
 		}

@@ -33,6 +33,7 @@ func requestsAbout(room string) map[wire.Method][]byte {
 		protocol.Compare.Method:       protocol.CompareRequest{Log: log, From: 1},
 		protocol.Head.Method:          protocol.HeadRequest{Rooms: []string{"b/ours", room}},
 		protocol.Read.Method:          parts,
+		protocol.ReadShort.Method:     parts,
 		protocol.ReadBulk.Method:      parts,
 		protocol.SaveForks.Method:     room,
 		protocol.Size.Method:          room,

@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/frame"
+	"example.com/splitpoint/internal/format/short"
 )
 
 // Checkpoint returns the run's last checkpoint at or before pos, with nothing
@@ -137,13 +138,13 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 			return e.From <= to
 		}
 		var b Block
-		var decoded decodedBlock
+		var decoded short.Decoded
 		if b, err = s.fetch(nil, id, e); b.Data != nil {
 			decoded, err = decodeReaching(b.Data, id, sought)
 		} else {
 			err = cmp.Or(err, frame.ErrDamaged)
 		}
-		decoded.eachTime(id, consider)
+		eachTime(decoded, id, consider)
 		return err == nil
 	})
 	if err = errors.Join(err, walkErr); err != nil {
@@ -153,24 +154,24 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 	for _, v := range views {
 		if slices.ContainsFunc(v.pieces, func(p cutting) bool { return p.to > 0 && p.from <= to }) {
 			x.load(v)
-			decodedBlock{batch: &x.batch}.eachTime(id, consider)
+			eachTime(short.Decoded{Batch: &x.batch}, id, consider)
 		}
 	}
 	return found, nil
 }
 
 // decodeReaching decodes a block, unless its header shows all the run's records to be before a time.
-func decodeReaching(data []byte, id RunID, nanoseconds int64) (decoded decodedBlock, _ error) {
+func decodeReaching(data []byte, id RunID, nanoseconds int64) (decoded short.Decoded, _ error) {
 	opened, err := block.Open(data)
 	if err != nil {
-		return decodedBlock{}, err
+		return short.Decoded{}, err
 	}
 	for _, span := range opened.Extents {
 		if span.Replica == id.Replica && span.Epoch == id.Epoch && span.MaxTime >= nanoseconds {
 			if opened.IsShort() {
-				decoded.batch, err = opened.Batch()
+				decoded.Batch, err = opened.Batch()
 			} else {
-				decoded.spans, err = opened.Spans()
+				decoded.Spans, err = opened.Spans()
 			}
 			break
 		}
@@ -179,16 +180,16 @@ func decodeReaching(data []byte, id RunID, nanoseconds int64) (decoded decodedBl
 }
 
 // eachTime visits the times of a run's records, which need no spelling out.
-func (d decodedBlock) eachTime(id RunID, visit func(history.Pos, int64)) {
-	for _, span := range d.spans {
+func eachTime(d short.Decoded, id RunID, visit func(history.Pos, int64)) {
+	for _, span := range d.Spans {
 		for i := 0; i < len(span.Records) && span.Epoch == id.Epoch && span.Replica == id.Replica; i++ {
 			visit(span.Records[i].Pos, span.Records[i].Time)
 		}
 	}
-	if d.batch == nil {
+	if d.Batch == nil {
 		return
 	}
-	for _, span := range d.batch.Spans {
+	for _, span := range d.Batch.Spans {
 		for i := 0; i < len(span.Records) && span.Epoch == id.Epoch && span.Replica == id.Replica; i++ {
 			visit(span.First+history.Pos(i), span.Records[i].Time)
 		}

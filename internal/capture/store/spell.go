@@ -12,8 +12,8 @@ import (
 )
 
 // Drafts and fresh blocks may hold short records. The store takes one only if it holds what that rests on, so it can
-// spell out all of its own, and it does so here for every reader: what it returns is whole, with its chain checked.
-// Only those who can do the same get short blocks: a sweeper's stream (newblocks.go), and peers (copy_short.go).
+// spell out all of its own, and it does so here: what it returns is whole, with its chain checked.
+// Only those who can do the same get short blocks: a sweeper's stream (newblocks.go), peers (copy_short.go), and readers that ask (read_short.go).
 // Two things could break that later. Expiry keeps the values that are still needed (spell_floors.go), and
 // what damage leaves without its values counts as damaged too (spell_damage.go).
 
@@ -28,7 +28,7 @@ type spelling struct {
 	// leavesShort has reads give blocks as they are stored.
 	leavesShort bool
 	// unfiled are blocks that are about to be stored, and that a look back takes as it does drafts.
-	unfiled []*decodedBlock
+	unfiled []*short.Decoded
 	// It has no memory until it meets a short record.
 	*spellingMemory
 }
@@ -36,8 +36,8 @@ type spelling struct {
 // spellingMemory holds all that a spelling has decoded and spelled out.
 type spellingMemory struct {
 	speller   short.Speller
-	decoded   map[location]*decodedBlock // which a look back may need, for this run or another
-	weight    int                        // of those
+	decoded   map[location]*short.Decoded // which a look back may need, for this run or another
+	weight    int                         // of those
 	batches   []*block.BatchMemory
 	used      int         // of those
 	expanders []*expander // that are in use
@@ -45,7 +45,7 @@ type spellingMemory struct {
 	joined    joinedSpans // for a reply
 }
 
-var spellingMemories = sync.Pool{New: func() any { return &spellingMemory{decoded: map[location]*decodedBlock{}} }}
+var spellingMemories = sync.Pool{New: func() any { return &spellingMemory{decoded: map[location]*short.Decoded{}} }}
 
 func (sp *spelling) needMemory() {
 	if sp.spellingMemory == nil {
@@ -116,27 +116,16 @@ func (sp *spelling) takeMemory() *spellingMemory {
 // keepValues copies those that the runs' next spans may need.
 func (sp *spelling) keepValues() {
 	for _, run := range sp.runs {
-		if run.next == short.Earliest(run.next) {
-			run.next = 0
-		} else {
-			run.left = run.left.Clone()
-		}
+		run.KeepValues()
 	}
 }
 
 // spelledRun is how far a run has been spelled out.
 type spelledRun struct {
-	since, next history.Pos // left has all that the records from since on have left
-	left        short.Values
-	floor       history.Pos // Holding.Expired, once that has turned out to matter
-	floorChain  history.ChainHash
-	filed       []entry // that a look back has listed
-}
-
-// decodedBlock has a batch or else spans.
-type decodedBlock struct {
-	batch *short.Batch
-	spans []history.Span
+	short.Run
+	floor      history.Pos // Holding.Expired, once that has turned out to matter
+	floorChain history.ChainHash
+	filed      []entry // that a look back has listed
 }
 
 // spelling begins one, which reads blocks with a hand that its caller closes.
@@ -146,12 +135,15 @@ func (s *Store) spelling(room string, h *hand) *spelling {
 
 // whole returns a stored block as readers get it. That has no data if none of its records can be spelled out.
 func (sp *spelling) whole(b Block, at location) (Block, error) {
-	if !block.IsShort(b.Data) || sp.leavesShort {
+	if !block.IsShort(b.Data) {
 		return b, nil
 	}
 	opened, err := block.Open(b.Data)
 	if err != nil {
 		return Block{}, err
+	} else if sp.leavesShort {
+		b.Opened, sp.allowance = opened, sp.allowance-opened.Weight()
+		return b, nil
 	}
 	defer sp.recycle()
 	spans, err := sp.shelved(opened, at, nil)
@@ -171,8 +163,8 @@ func (sp *spelling) shelved(b *block.Block, at location, memory *block.Memory) (
 	if err != nil {
 		return nil, err
 	}
-	for i, span := range decoded.batch.Spans {
-		sound, complete, err := sp.spell(decoded.batch, span)
+	for i, span := range decoded.Batch.Spans {
+		sound, complete, err := sp.spell(decoded.Batch, span)
 		if err == nil && !complete {
 			err = sp.store.loseUnspelled(RunID{sp.room, span.Replica, span.Epoch}, &b.Extents[i], at, sound)
 		}
@@ -229,21 +221,10 @@ func (sp *spelling) spell(b *short.Batch, span short.Span) (sound []history.Span
 		if run.floor >= span.First {
 			span = span.After(run.floor, run.floorChain)
 		}
-		if run.next != span.First {
-			run.since, run.left = span.First, short.Values{}
+		sound, err := run.Spell(&sp.speller, b, &span, func(l *short.LookBack, before history.Pos) error { return sp.lookBack(id, run, l, before) })
+		if err != nil {
+			return nil, false, err
 		}
-		if earliest := short.Earliest(span.First); run.since > earliest {
-			var lacking short.LookBack
-			lacking.Need(b, span.Records[:min(history.Pos(len(span.Records)), earliest+short.Reach-span.First)], run.left)
-			if err := sp.lookBack(id, run, &lacking); err != nil {
-				return nil, false, err
-			}
-		}
-		sound, run.next = sp.speller.Spell(b, &span, run.left.Get), span.Last()+1
-		if earliest := short.Earliest(span.Last()); earliest >= span.First {
-			run.since, run.left = earliest, short.Values{}
-		}
-		b.NoteLeft(run.left)
 		if len(sound) == 1 && len(sound[0].Records) == len(span.Records) {
 			return sound, true, nil
 		}
@@ -251,7 +232,7 @@ func (sp *spelling) spell(b *short.Batch, span short.Span) (sound []history.Span
 		if err := sp.learnFloor(id, run); err != nil || (retried && run.floor == floor) {
 			return sound, false, err
 		}
-		run.next = 0
+		run.Forget()
 	}
 	return nil, true, nil
 }
@@ -273,20 +254,20 @@ func (sp *spelling) learnFloor(id RunID, run *spelledRun) error {
 	return err
 }
 
-func (sp *spelling) decode(b *block.Block, at location) (_ *decodedBlock, err error) {
+func (sp *spelling) decode(b *block.Block, at location) (_ *short.Decoded, err error) {
 	sp.needMemory()
 	if known := sp.decoded[at]; known != nil {
 		return known, nil
 	}
-	decoded := new(decodedBlock)
+	decoded := new(short.Decoded)
 	if b.IsShort() {
 		if sp.used == len(sp.batches) {
 			sp.batches = append(sp.batches, new(block.BatchMemory))
 		}
-		decoded.batch, err = b.BatchIn(sp.batches[sp.used])
+		decoded.Batch, err = b.BatchIn(sp.batches[sp.used])
 		sp.used++
 	} else {
-		decoded.spans, err = b.SpansIn(&sp.records)
+		decoded.Spans, err = b.SpansIn(&sp.records)
 	}
 	if err == nil {
 		sp.decoded[at], sp.weight = decoded, sp.weight+b.Weight()

@@ -9,55 +9,30 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// lookBack adds to a run's values those that are lacking, as far as the records before them are here.
-func (sp *spelling) lookBack(id RunID, run *spelledRun, lacking *short.LookBack) error {
+// lookBack shows a run's records before a position, as far as they are here, and then what its floor keeps.
+func (sp *spelling) lookBack(id RunID, run *spelledRun, lacking *short.LookBack, before history.Pos) error {
 	if lacking.Done() {
 		return nil
 	}
-	earliest, pos := max(short.Earliest(run.since), run.floor+1), run.since-1
-	drafts := append(sp.draftsOf(id, earliest, pos), sp.unfiled...)
-	for !lacking.Done() && pos >= earliest {
-		found, err := sp.storedAt(id, pos, drafts, &run.filed)
-		if err != nil {
-			return err
-		} else if found.To == 0 {
-			break
-		}
-		from, to := max(found.From, earliest)-found.From, pos+1-found.From
-		if found.batch != nil {
-			lacking.Earlier(found.batch, found.short.Records[from:to])
-		} else {
-			lacking.EarlierWhole(found.whole.Records[from:to])
-		}
-		pos = found.From + from - 1
+	earliest := max(short.Earliest(before), run.floor+1)
+	drafts := append(sp.draftsOf(id, earliest, before-1), sp.unfiled...)
+	pos, err := lacking.Walk(earliest, before-1, func(pos history.Pos) (short.Stretch, error) { return sp.storedAt(id, pos, drafts, &run.filed) })
+	if err != nil || lacking.Done() || pos != run.floor {
+		return err
 	}
-	if !lacking.Done() && pos == run.floor {
-		kept, err := loadFloorValues(sp.store.index, id, pos)
-		if err != nil {
-			return err
-		}
-		lacking.EarlierValues(kept)
-	}
-	lacking.Finish(run.left)
-	return nil
-}
-
-// storedSpan is some of a run's records: in a batch, or else whole.
-type storedSpan struct {
-	Stretch
-	batch *short.Batch
-	short *short.Span
-	whole *history.Span
+	kept, err := loadFloorValues(sp.store.index, id, pos)
+	lacking.EarlierValues(kept)
+	return err
 }
 
 // draftsOf returns the drafts that hold some of a run's positions. As any reader, a look back takes these first.
-func (sp *spelling) draftsOf(id RunID, from, to history.Pos) (drafts []*decodedBlock) {
+func (sp *spelling) draftsOf(id RunID, from, to history.Pos) (drafts []*short.Decoded) {
 	views := sp.store.views(sp.room, Want{id.Replica, id.Epoch, from, to})
 	defer sp.store.drafter.closeViews(views)
 	for _, v := range views {
 		x := sp.expander()
 		x.load(v)
-		drafts = append(drafts, &decodedBlock{batch: &x.batch})
+		drafts = append(drafts, &short.Decoded{Batch: &x.batch})
 	}
 	return drafts
 }
@@ -85,10 +60,10 @@ func (s *Store) entryAt(id RunID, pos history.Pos, listed *[]entry) (_ entry, er
 	return find(), err
 }
 
-// storedAt returns the span that holds a record, or the zero storedSpan. The list is as in entryAt.
-func (sp *spelling) storedAt(id RunID, pos history.Pos, drafts []*decodedBlock, listed *[]entry) (found storedSpan, _ error) {
+// storedAt returns the span that holds a record, or the zero short.Stretch. The list is as in entryAt.
+func (sp *spelling) storedAt(id RunID, pos history.Pos, drafts []*short.Decoded, listed *[]entry) (found short.Stretch, _ error) {
 	for _, d := range drafts {
-		if found = d.spanAt(id, pos); found.To > 0 {
+		if found = d.At(id.Replica, id.Epoch, pos); found.To > 0 {
 			return found, nil
 		}
 	}
@@ -111,24 +86,7 @@ func (sp *spelling) storedAt(id RunID, pos history.Pos, drafts []*decodedBlock, 
 			return found, err
 		}
 	}
-	return decoded.spanAt(id, pos), nil
-}
-
-func (d *decodedBlock) spanAt(id RunID, pos history.Pos) storedSpan {
-	if d.batch != nil {
-		for i := range d.batch.Spans {
-			if s := &d.batch.Spans[i]; s.First <= pos && pos <= s.Last() && s.Epoch == id.Epoch && s.Replica == id.Replica {
-				return storedSpan{Stretch: Stretch{From: s.First, To: s.Last()}, batch: d.batch, short: s}
-			}
-		}
-	}
-	holds := func(s history.Span) bool {
-		return s.First() <= pos && pos <= s.Last() && s.Epoch == id.Epoch && s.Replica == id.Replica
-	}
-	if i := slices.IndexFunc(d.spans, holds); i >= 0 {
-		return storedSpan{Stretch: Stretch{From: d.spans[i].First(), To: d.spans[i].Last()}, whole: &d.spans[i]}
-	}
-	return storedSpan{}
+	return decoded.At(id.Replica, id.Epoch, pos), nil
 }
 
 // spanFrom returns a sound span that holds a run's record, or nil. It spells out nothing before
@@ -138,16 +96,16 @@ func (sp *spelling) spanFrom(id RunID, pos history.Pos) (*history.Span, error) {
 		sp.recycle()
 	}
 	found, err := sp.storedAt(id, pos, sp.draftsOf(id, pos, pos), nil)
-	if found.batch == nil || err != nil {
-		return found.whole, err
+	if found.Batch == nil || err != nil {
+		return found.Whole, err
 	}
-	span := *found.short
-	for _, c := range found.short.Checkpoints {
+	span := *found.Short
+	for _, c := range found.Short.Checkpoints {
 		if c.Pos < pos {
 			span = span.After(c.Pos, c.Chain)
 		}
 	}
-	sound, _, err := sp.spell(found.batch, span)
+	sound, _, err := sp.spell(found.Batch, span)
 	if i := slices.IndexFunc(sound, func(s history.Span) bool { return s.First() <= pos && pos <= s.Last() }); i >= 0 {
 		return &sound[i], err
 	}

@@ -1,6 +1,9 @@
 package store
 
-import "example.com/splitpoint/internal/format/block"
+import (
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/short"
+)
 
 // A short block's checksum was made after its records had lain in memory, so only their chain shows that they are
 // what was sent. A merge checks that, unless its period came too fast. The scrub then does, once for each file.
@@ -30,11 +33,11 @@ func (c *chainCheck) checkShelved(at location, b Block) error {
 
 // holdsIn reports whether the chains hold in a block that isn't stored yet, or it is whole. It may rest on those that have passed.
 func (c *chainCheck) holdsIn(b *block.Block) (holds bool, err error) {
-	sp, decoded := c.spellingOf(b.Room), new(decodedBlock)
+	sp, decoded := c.spellingOf(b.Room), new(short.Decoded)
 	if b.IsShort() {
-		decoded.batch, err = b.Batch()
+		decoded.Batch, err = b.Batch()
 	} else {
-		decoded.spans, err = b.Spans()
+		decoded.Spans, err = b.Spans()
 	}
 	if err != nil {
 		return !b.IsShort(), nil //nolint:nilerr // the peer finds that out too, once it is asked for the records whole
@@ -43,7 +46,7 @@ func (c *chainCheck) holdsIn(b *block.Block) (holds bool, err error) {
 		sp.needMemory()
 		sp.weight += b.Weight()
 		defer sp.recycle()
-		if spans, err := sp.all(decoded.batch); len(spans) == 0 {
+		if spans, err := sp.all(decoded.Batch); len(spans) == 0 {
 			return false, err
 		}
 	}

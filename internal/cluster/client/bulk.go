@@ -15,7 +15,7 @@ import (
 // longestOutage is how long one bulk read waits for nodes that are out of reach.
 const longestOutage = 2 * time.Minute
 
-func (c *Client) readMethod(ctx context.Context) protocol.Method[[]protocol.Part, protocol.ReadReply] {
+func (c *Client) readMethod(ctx context.Context) readMethod {
 	if source.IsBulk(ctx) && c.Map().Level >= protocol.BulkLevel {
 		return protocol.ReadBulk
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// longestBasis bounds how long a reader that follows a log has to keep its values.
-	longestBasis = 5 * time.Minute
+	// LongestBasis bounds how long a reader that follows a log has to keep its values.
+	LongestBasis = 5 * time.Minute
 	// shortestBasis keeps a node that misses pack after pack from having all values sent again each time.
 	shortestBasis = 10 * time.Second
 )
@@ -32,7 +32,7 @@ func (b *Basis) Doubt() { b.doubted.Store(true) }
 
 // forgetIfDue comes before each run. Logs that began together fall out of step by their epochs' random bits.
 func (b *Basis) forgetIfDue(epoch uint64, now time.Time, lap time.Duration) {
-	age, longest := now.Sub(b.began), min(longestBasis, lap)
+	age, longest := now.Sub(b.began), min(LongestBasis, lap)
 	isOld := age >= longest-longest/1024*time.Duration(epoch%256)
 	if b.dropped.Swap(false) || isOld || age >= shortestBasis && b.doubted.Load() {
 		b.shortener.Forget()

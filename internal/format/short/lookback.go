@@ -46,6 +46,25 @@ func (l *LookBack) Need(b *Batch, records []Record, known Values) {
 // Done reports whether no value is lacking.
 func (l *LookBack) Done() bool { return l.lacking == 0 }
 
+// Walk shows it the records from pos back to the earliest, for as long as it lacks a value and finds
+// them. It returns the position that would have been next.
+func (l *LookBack) Walk(earliest, pos history.Pos, find func(history.Pos) (Stretch, error)) (history.Pos, error) {
+	for !l.Done() && pos >= earliest {
+		found, err := find(pos)
+		if err != nil || found.To == 0 {
+			return pos, err
+		}
+		from, to := max(found.From, earliest)-found.From, pos+1-found.From
+		if found.Batch != nil {
+			l.Earlier(found.Batch, found.Short.Records[from:to])
+		} else {
+			l.EarlierWhole(found.Whole.Records[from:to])
+		}
+		pos = found.From + from - 1
+	}
+	return pos, nil
+}
+
 // Earlier shows it the records just before all that it has seen.
 func (l *LookBack) Earlier(b *Batch, records []Record) {
 	for n := len(records) - 1; n >= 0 && !l.Done(); n-- {

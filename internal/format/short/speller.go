@@ -29,11 +29,28 @@ type Speller struct {
 	records []history.Record
 	parents []history.ID
 	changes []history.Change
+	// textToCome is the most that the rest of a renewed batch takes, mostly twice too much.
+	textToCome int
 }
 
 // Reset ends the life of all records that it has returned, of the values that they left, and of their batches.
 func (s *Speller) Reset() {
 	s.text, s.records, s.parents, s.changes = s.text[:0], s.records[:0], s.parents[:0], s.changes[:0]
+}
+
+// Renew has a batch's records lie in memory of their own, which nothing else keeps alive. They don't point into the batch.
+func (s *Speller) Renew(b *Batch) {
+	records, parents, changes := 0, 0, 0
+	for i := range b.Spans {
+		records += len(b.Spans[i].Records)
+	}
+	s.textToCome = 0
+	for i, body := range b.Bodies {
+		m := b.model(Record{Body: i})
+		m.whole, parents, changes, s.textToCome = nil, parents+m.parents, changes+len(m.changes), s.textToCome+Size(body)+timeBytes
+	}
+	s.text, s.records = nil, make([]history.Record, 0, records)
+	s.parents, s.changes = make([]history.ID, 0, parents), make([]history.Change, 0, changes)
 }
 
 // Spell returns the parts of a span that are sound, given what its run has left under each key before it.
@@ -50,8 +67,7 @@ func (s *Speller) Spell(b *Batch, span *Span, earlier func(key string) []byte) (
 		if i == 0 || pos == Earliest(pos) {
 			b.turn++
 		}
-		if m := b.model(r); s.spell(b.Bodies[r.Body], m) {
-			records[i] = *m.whole
+		if m := b.model(r); s.spell(b.Bodies[r.Body], m, &records[i]) {
 			records[i].Pos, records[i].Time = pos, r.Time
 			chain = s.link(chain, &records[i], m.hash)
 		} else {
@@ -91,9 +107,11 @@ func (s *Speller) link(prev history.ChainHash, r *history.Record, body history.B
 	return s.chainer.Link(prev, r.Pos, body, time[:])
 }
 
-// spell has a model hold the whole record that its body stands for, and notes what that leaves.
-func (s *Speller) spell(body []byte, m *model) bool {
-	if !s.isSpelled(m) && !s.spellAnew(body, m) {
+// spell makes the whole record that a body stands for, and notes what that leaves.
+func (s *Speller) spell(body []byte, m *model, whole *history.Record) bool {
+	if s.isSpelled(m) {
+		*whole = *m.whole
+	} else if !s.spellAnew(body, m, whole) {
 		return false
 	}
 	for i := range m.changes {
@@ -121,11 +139,15 @@ func (s *Speller) isSpelled(m *model) bool {
 	return m.whole != nil
 }
 
-func (s *Speller) spellAnew(body []byte, m *model) (ok bool) {
+func (s *Speller) spellAnew(body []byte, m *model, whole *history.Record) (ok bool) {
 	limit := Size(body) + timeBytes
 	if m.malformed || len(body) == 0 || s.spelled > mostSpelled {
 		return false
 	}
+	if s.textToCome > 0 && cap(s.text)-len(s.text) < limit {
+		s.text = make([]byte, 0, limit+s.textToCome/4)
+	}
+	s.textToCome = max(s.textToCome-limit, 0)
 	text := carve(&s.text, limit)[:0]
 	if !m.short {
 		text = append(text, body...)
@@ -138,7 +160,6 @@ func (s *Speller) spellAnew(body []byte, m *model) (ok bool) {
 		text = append(text, make([]byte, timeBytes)...)
 	}
 	s.text, s.spelled = s.text[:len(s.text)-limit+len(text)], s.spelled+len(text)
-	whole := &carve(&s.records, 1)[0]
 	*whole = history.Record{Parents: carve(&s.parents, m.parents), Changes: carve(&s.changes, len(m.changes))}
 	if whole.ReadContent(slices.Clip(text)) != nil {
 		return false
