@@ -45,10 +45,10 @@ func Extend(growths []Growth, deadline time.Time, others []timeline.Skimmed) err
 		}
 	}
 	for i, g := range growths {
-		old := g.Index.inUse()
+		old := g.Index.stored()
+		drafts[i].Former = g.Index.formerFor(g.Log, drafts[i].Through)
 		*g.Index = drafts[i].Index
-		g.Index.deleteRetired(g.Shelf)
-		g.Index.retire(old)
+		g.Index.deleteUnused(old, g.Shelf)
 	}
 	return nil
 }
@@ -114,6 +114,9 @@ func (d *draft) add(s *segment) error {
 }
 
 func (d *draft) store() (err error) {
+	if d.Tie, err = d.log.TieAt(d.Through); err != nil {
+		return err
+	}
 	for i, run := range d.Runs {
 		for number, terms := range d.rows[run] {
 			d.Runs[i].Version, err = d.shelf.Put(run.ref(number).Key, terms.encode())

@@ -1,7 +1,8 @@
 package marks
 
 import (
-	"sync/atomic"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // A book goes by positions, and a late run moves those. So it is used only with the numbering that it was made under,
-// or where a chain hash ties it to the new one. What can't be checked is discarded.
+// or where a chain hash ties it to the new one. What can't be checked is dropped (retreat.go).
 
 // Anchor ties the book to a log's contents, as far as any lane may have read it.
 type Anchor struct {
@@ -21,30 +22,36 @@ type Anchor struct {
 	Epoch uint64
 }
 
-// Fit discards the book unless a room has all the records that it has read, where it has read them.
+// Fit takes the book back to before whatever has changed in the records that it has read, or else discards it.
+// With ErrOutOfReach it has done neither.
 func (b *Book) Fit(room *timeline.Room) error {
+	replicas := slices.Sorted(maps.Keys(b.Anchors))
+	fits := make([]bool, len(replicas))
 	var checks errgroup.Group
-	var unfit atomic.Bool
 	checks.SetLimit(readsAtOnce)
-	for replica, anchor := range b.Anchors {
-		l, err := room.Log(replica)
-		if err != nil || anchor.Pos > l.End {
-			unfit.Store(true)
-			break
+	for i, replica := range replicas {
+		anchor := b.Anchors[replica]
+		switch l, err := room.Log(replica); {
+		case err != nil || anchor.Pos > l.End:
+		case anchor.Pos == l.End && anchor.Epoch == l.Epoch: // which takes no read
+			fits[i], _ = anchor.check(l)
+		default:
+			checks.Go(func() (err error) {
+				fits[i], err = anchor.check(l)
+				return err
+			})
 		}
-		checks.Go(func() error {
-			holds, err := anchor.check(l)
-			if !holds && err == nil {
-				unfit.Store(true)
-			}
-			return err
-		})
 	}
-	if err := checks.Wait(); !unfit.Load() {
+	if err := checks.Wait(); err != nil || !slices.Contains(fits, false) {
 		return err
 	}
-	b.Discard()
-	return nil
+	var changed []string
+	for i, replica := range replicas {
+		if !fits[i] {
+			changed = append(changed, replica)
+		}
+	}
+	return b.retreat(room, changed)
 }
 
 // holds is check, for a reader that can do without the book.
@@ -55,19 +62,13 @@ func (a Anchor) holds(l *timeline.Log) bool {
 
 // check reports whether a log is proved to be the one that was read, as far as both go.
 func (a Anchor) check(l *timeline.Log) (bool, error) {
-	numberedAlike, isLacking := a.Epoch == l.Epoch, len(l.Lacks(a.Pos, a.Pos)) > 0
-	switch {
-	case a.Pos == 0, numberedAlike && (a.Pos != l.End || isLacking):
+	if a.Pos == 0 || a.Epoch == l.Epoch && (a.Pos != l.End || len(l.Lacks(a.Pos, a.Pos)) > 0) {
 		return true, nil
-	case a.Pos > l.End, isLacking && a.Pos != l.Expired:
-		return false, nil
-	case isLacking:
-		chain, err := l.ChainAtFloor()
-		return chain == a.Chain && chain != history.ChainHash{}, err
 	}
-	chain, err := l.ChainAt(a.Pos)
-	return chain == a.Chain, err
+	return l.Holds(a.tie())
 }
+
+func (a Anchor) tie() timeline.Tie { return timeline.Tie{Pos: a.Pos, Chain: a.Chain} }
 
 // ReadPast lists the logs of which the book has read more than a head has.
 func (b *Book) ReadPast(head source.Head) (replicas []string) {

@@ -9,15 +9,15 @@ import (
 )
 
 // Clocks is for a room's field of that name. It reads the book when it is first asked.
-// Where that is lost, or a log isn't the one that it read, the clock knows of no record.
+// A clock knows of no record that has changed since, and of none at all if the book is lost.
 func Clocks(ctx context.Context, src source.Source, room string) func(*timeline.Log) timeline.Clock {
 	load := wait.Once(func() (*Book, error) { return Load(ctx, src, room, nil) })
 	return func(l *timeline.Log) timeline.Clock {
 		book, err := load()
-		if err != nil || book.Clocks[l.Replica] == nil || !book.Anchors[l.Replica].holds(l) {
+		if err != nil || book.Clocks[l.Replica] == nil {
 			return timeline.Clock{}
 		}
-		return *book.Clocks[l.Replica]
+		return book.Clocks[l.Replica].Until(book.unchanged(l))
 	}
 }
 

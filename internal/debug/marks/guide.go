@@ -49,8 +49,10 @@ func (g *Guide) Index(l *timeline.Log) *lookup.Reader {
 	}
 	reader, _ := g.readers.Get(l, func() (*lookup.Reader, error) { // which doesn't fail
 		var index *lookup.Index
-		if d, err := g.directory(); err == nil && d.Indexes[l.Replica] != nil && d.Anchors[l.Replica].holds(l) {
-			index = d.Indexes[l.Replica]
+		if d, err := g.directory(); err == nil && d.Indexes[l.Replica].IsSound() {
+			if index = d.Indexes[l.Replica]; !d.Anchors[l.Replica].holds(l) {
+				index, _ = index.Newest(l, 0)
+			}
 		}
 		return lookup.NewReader(l, index, New(g.src, g.room).IndexShelf(g.ctx, l.Replica)), nil
 	})
@@ -84,8 +86,13 @@ func (g *Guide) Incidents(mostPages int) []*judge.Incident {
 func NewestPrelude(l *timeline.Log) *timeline.Prelude {
 	ctx, src := l.Room.Source()
 	book, err := Load(ctx, src, l.Room.Name, nil)
-	if _, stored := book.Preludes[l.Replica]; err != nil || !stored || !book.Anchors[l.Replica].holds(l) {
+	stored, isStored := book.Preludes[l.Replica]
+	if err != nil || !isStored {
 		return nil
+	} else if !book.Anchors[l.Replica].holds(l) {
+		if holds, err := l.Holds(stored.Tie); !holds || err != nil {
+			return nil
+		}
 	}
 	return book.Prelude(ctx, l.Replica)
 }
@@ -99,8 +106,10 @@ func (g *Guide) MayRepeat(id history.ID) func(l *timeline.Log, from history.Pos)
 	}
 	return func(l *timeline.Log, from history.Pos) history.Positions {
 		all := history.Between(from, l.End)
-		if cleared == nil || !book.Anchors[l.Replica].holds(l) {
+		if cleared == nil {
 			return all
+		} else if unchanged := book.unchanged(l); unchanged < l.End {
+			return all.Without(cleared[l.Replica].Without(history.Between(unchanged+1, history.MaxPos)))
 		}
 		return all.Without(cleared[l.Replica])
 	}

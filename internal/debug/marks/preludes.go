@@ -20,6 +20,7 @@ const (
 // StoredPrelude is a timeline.Prelude, whose finds and keys are entries of their own.
 type StoredPrelude struct {
 	Through history.Pos
+	Tie     timeline.Tie // at Through
 	Ended   bool
 	Finds   List
 	Keys    []List // the oldest first
@@ -75,9 +76,9 @@ func (b *Book) PreludeDue(replica string) history.Pos {
 }
 
 // PutPrelude stores a settled prelude with the next Save.
-func (b *Book) PutPrelude(ctx context.Context, replica string, p *timeline.Prelude) error {
+func (b *Book) PutPrelude(ctx context.Context, replica string, p *timeline.Prelude, tie timeline.Tie) error {
 	name, old := fmt.Sprintf("%s%x", preludeKeys, xxh3.HashString(replica)), b.Preludes[replica]
-	stored := StoredPrelude{Through: p.Through, Ended: p.Ended, Keys: slices.Clone(old.Keys)}
+	stored := StoredPrelude{Through: p.Through, Tie: tie, Ended: p.Ended, Keys: slices.Clone(old.Keys)}
 	if p.Unheard == nil || p.Ended { // it was read anew, or needs no keys
 		stored.Keys, stored.Retired = nil, old.Keys
 	}

@@ -81,6 +81,22 @@ func (c *Clock) NoteAll(first history.Pos, nanoseconds []int64) {
 	}
 }
 
+// Until returns a clock of only the records through a position. Its Latest may be too late, which costs a search only reads.
+func (c Clock) Until(pos history.Pos) Clock {
+	until := Clock{Through: min(c.Through, pos), Latest: c.Latest}
+	for _, s := range c.Setbacks {
+		if s.To = min(s.To, pos); s.From <= pos {
+			until.Setbacks = append(until.Setbacks, s)
+		}
+	}
+	for _, r := range c.Unseen {
+		if r[0] <= pos {
+			until.Unseen = append(until.Unseen, [2]history.Pos{r[0], min(r[1], pos)})
+		}
+	}
+	return until
+}
+
 // Wind has a clock take the log's records through a position, and forget those that have expired.
 func (l *Log) Wind(c *Clock, through history.Pos) error {
 	for _, saved := range l.Saved(c.Through+1, through) {

@@ -37,7 +37,7 @@ func (w *Watch) Begin(ctx context.Context) (end func()) {
 	return w.in.replayer.Close
 }
 
-// Book returns the room's marks, for the driver to change and save. Only Reload replaces them, and Open may discard them.
+// Book returns the room's marks, for the driver to change and save. Only Reload replaces them, and Open may take them back.
 func (w *Watch) Book() *marks.Book { return w.in.book }
 
 // Origins numbers those of all the room's passes.
@@ -53,7 +53,7 @@ func (w *Watch) Reload(current *marks.Book) (source.Head, error) {
 	return head, err
 }
 
-// Open measures all that a head has, gaps or not. It discards the book if the logs aren't those that it read.
+// Open measures all that a head has, gaps or not. It takes the book back if the logs aren't those that it read, as marks.Book.Fit does.
 func (w *Watch) Open(head source.Head, cacheBytes int) error {
 	w.in.cacheBytes = cacheBytes
 	return w.in.measure(head)

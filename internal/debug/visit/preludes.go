@@ -52,7 +52,12 @@ func (r *room) storePreludes() error {
 		if err := r.watch.SettlePrelude(l); err != nil {
 			return err
 		}
-		if err := r.book().PutPrelude(r.ctx, l.Replica, r.book().PreludeOf(r.ctx, l)); err != nil {
+		p := r.book().PreludeOf(r.ctx, l)
+		tie, err := l.TieAt(p.Through)
+		if err != nil {
+			return err
+		}
+		if err := r.book().PutPrelude(r.ctx, l.Replica, p, tie); err != nil {
 			return err
 		}
 		l.Prelude = nil // its lists of keys have changed
