@@ -1,11 +1,17 @@
-# A fetched `Date` is replayed as text (open)
+# A fetched `Date` was replayed as text (open in part)
 
 **Found by** a model tester of the readers' fixes (X83).
 
-**How it shows.** A bad build has lost a check against a `Date` in another key. `compare` says `reproduced`, and `rebuild` keeps the damage. v0.6's `compare` said `differs`, as it did of any further key that was read, and its `rebuild` was wrong too.
+**How it showed.** A bad build had lost a check against a `Date` in another key. `compare` said `reproduced`, and `rebuild` kept the damage.
 
-**Cause,** by reading. A record's marks cover only the keys that it lists. Values that are fetched from other records come without theirs.
+**Cause.** A record's marks covered only the values that its event had read, so a key that was fetched came with none. And where a mark did cast doubt, the guess was the outcome on the text, which is just what a build without the check records.
 
-**Tried.** Nothing yet.
+**Fix.** A log notes each field that has held a `Date` in any of its values, as it restores or writes them. Every event's form names those fields, up to eight, and its payload's. The reducer command runs the event with them as well. If that changes the outcome, it answers with this one, as a guess. So the damaged room is refused, and an undamaged one is reproduced.
 
-**Test.** The script `changed-readers/fetched-date-is-replayed-as-text`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**What else was weighed.** To doubt every fetched text that looks like a date needs no record, but refuses the mending of rooms that keep their times as texts. The marks of the record that gave the key don't tell, since a write that reads nothing has none.
+
+**Test.** "a build that has lost a check against a Date in another key isn't reproduced, nor is its damage rebuilt", for keyed and immutable logs. Both commands exited 0 without the fix. The tester's script wasn't at hand.
+
+**Cost.** Nine bytes of each event's build for each such field, and one more run of each replay, in logs that have held a `Date`.
+
+**Open.** v0.6's records name no fields. And a fetched instance of a class is still replayed as its JSON: no replay can make one, and to doubt every event of a log that holds one would leave no replica there to be named. "a fetched instance of a class casts doubt" is expected to fail.

@@ -1,23 +1,78 @@
-// A record doesn't say which of its texts were Dates. Only those that a run reads can matter.
+// A record says in which fields there were Dates, but not which of those fields' texts they are. Only those that a run reads can matter.
+import { bareWord, payloadDatesWord, stateDatesWord, wordAt } from "./form.js";
 import { eachValue, replace, type Inputs } from "./inputs.js";
 import { isDateText } from "./json.js";
+import { isBranch } from "./layout.js";
 
-/** One run's choice of the texts that are Dates. */
+/** A log that has had Dates in more fields than this is taken to have them in any. */
+const maxDateFields = 8;
+
+/** The fields in which a log's state, or a payload, has had Dates. Another build may ask for any key, so all values count. */
+export class DateFields {
+  readonly #word: string;
+  readonly #fields = new Set<string>();
+  #form: string[] = [];
+
+  constructor(word: string) {
+    this.#word = word;
+  }
+
+  get form(): string[] {
+    return this.#form;
+  }
+
+  /** It takes a value that `toJSON` has taken. */
+  add(value: unknown, field = ""): this {
+    if (typeof value !== "object" || value === null || this.#fields.size > maxDateFields) return this;
+    if ("toJSON" in value && typeof value.toJSON === "function") {
+      const json = (value as { toJSON(): unknown }).toJSON();
+      if (isDateText(json)) this.#note(field);
+      else this.add(json, field);
+    } else if (Array.isArray(value)) {
+      for (const element of value) this.add(element, field);
+    } else {
+      for (const [name, inner] of Object.entries(value)) this.add(inner, name);
+    }
+    return this;
+  }
+
+  #note(field: string): void {
+    if (this.#fields.has(field)) return;
+    this.#fields.add(field);
+    this.#form = this.#fields.size > maxDateFields ? [this.#word] : [...this.#form, wordAt(this.#word, field)].sort();
+  }
+}
+
+/** Gives the mixture that a form stands for, or nothing if it names no Date and no object that inherits nothing. */
+export function recordedMixture(form: string[]): Mixture | undefined {
+  if (!form.some((word) => [stateDatesWord, payloadDatesWord, bareWord].includes(word.charAt(0)))) return undefined;
+  const isDate = (_: number, field: string, isOfPayload: boolean): boolean => {
+    const word = isOfPayload ? payloadDatesWord : stateDatesWord;
+    return form.includes(word) || form.includes(wordAt(word, field));
+  };
+  const hasBare = form.some((word) => word.startsWith(bareWord));
+  return new Mixture(isDate, (field) => hasBare && form.includes(wordAt(bareWord, field)));
+}
+
+/** One run's choice of the texts that are Dates, and of the objects that inherit nothing. */
 export class Mixture {
   /** The numbers of the texts like a Date that the reducer has read. */
   readonly read = new Set<number>();
   /** It is false while values are only being recorded. */
   isListening = false;
 
-  constructor(readonly isDate: (nth: number) => boolean) {}
+  constructor(readonly isDate: (nth: number, field: string, isOfPayload: boolean) => boolean, readonly isBare: (field: string) => boolean = () => false) {}
 
   readonly disguise = (inputs: Inputs): void => {
-    let texts = 0;
-    eachValue(inputs, (holder, key) => {
+    let [texts, isOfPayload] = [0, true];
+    eachValue(inputs, (holder, key, field) => {
       const text = holder[key];
+      const liesInPayload = isOfPayload;
+      if (holder === (inputs as object)) isOfPayload = false; // which is visited after all that it holds
+      if (isBranch(text) && this.isBare(field)) Object.setPrototypeOf(text, null);
       if (!isDateText(text)) return;
       const nth = texts++;
-      const value = this.isDate(nth) ? new Date(text) : text;
+      const value = this.isDate(nth, field, liesInPayload) ? new Date(text) : text;
       if (holder === (inputs as object) || holder === inputs.before) this.read.add(nth); // it is handed over as it is
       const get = () => (this.isListening && this.read.add(nth), value);
       Object.defineProperty(holder, key, { get, set: (other: unknown) => { replace(holder, key, other); } });

@@ -5,6 +5,9 @@
 //   1x9k2f+ZHVl    One with such names also had a field of this name, in base64url, that was undefined.
 //   @              The instances of classes were recorded as objects, but for those that the next words give.
 //   @3k1p0z        A field whose name has this hash held one that was recorded as a text, a number or a list.
+//   ~3k1p0z        Such a field held an object that inherits nothing.
+//   #3k1p0z        A field with such a name has held a Date in some value of this log, which the event needn't list. A lone # is any field.
+//   %3k1p0z        The same for the event's payload.
 //
 // Names such as "7" are left out of a hash and an order, since JavaScript always has those first.
 import { put } from "./layout.js";
@@ -131,4 +134,8 @@ export function inForm(recorded: unknown[], form: string[]): unknown[] {
 export const instancesWord = "@";
 
 /** The field of a key's value or a payload has no name, and a list's elements have that of the list. */
-export const instanceAt = (field: string): string => instancesWord + hashOf([field]);
+export const instanceAt = (field: string): string => wordAt(instancesWord, field);
+
+export const [bareWord, stateDatesWord, payloadDatesWord] = ["~", "#", "%"];
+
+export const wordAt = (word: string, field: string): string => word + hashOf([field]);

@@ -1,6 +1,6 @@
 import type { Readable, Writable } from "node:stream";
 import { within } from "./bounded.js";
-import { Mixture } from "./dates.js";
+import { Mixture, recordedMixture } from "./dates.js";
 import type { AnyReducer, ImmutableReducer } from "./ending.js";
 import { withoutUndefined } from "./form.js";
 import { ImmutableReplay, type Outcome, type Variation } from "./immutable-replay.js";
@@ -36,8 +36,11 @@ function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = 
   const form = formIn(build);
   const replay = new ImmutableReplay(layout, reducer, payload, before, form);
   const outcome = replay.run();
-  if (!outcome) return unknown;
-  const after = `{${Array.from(outcome.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
+  const mixture = recordedMixture(form);
+  const likeliest = mixture ? new ImmutableReplay(layout, reducer, payload, before, form, mixture).run() : outcome;
+  if (!likeliest) return unknown;
+  const after = `{${Array.from(likeliest.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
+  if (!outcome || (mixture && !replay.endAlike(outcome, likeliest))) return guess(after) + unwatched;
   // What passes for all of a collection may be only some of it in a rebuilt state, which may have a rest too.
   const mayLackKeys = layout.parts.some((part) => part.isCollection && replay.hasAll(part)) || !(Object.hasOwn(before, restKey) || layout.partOf(restKey));
   const reach = mayLackKeys ? unwatched : `,"confined":true`;

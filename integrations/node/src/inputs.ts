@@ -4,13 +4,15 @@ export type Holder = Record<string, unknown>;
 export interface Inputs {
   payload: unknown;
   before: Holder;
+  /** Those of `before` whose members are keys' values, and so lie in no field. */
+  collections?: unknown[];
 }
 
 /** Visits each value in them, after all that it holds, with the name of the field that it is or lies in. A visit may replace it. */
 export function eachValue(inputs: Inputs, visit: (holder: Holder, key: string, field: string) => void): void {
   const below = (holder: Holder, key: string, field: string): void => {
     const value = holder[key];
-    if (typeof value === "object" && value !== null) for (const name of Object.keys(value)) below(value as Holder, name, Array.isArray(value) ? field : name);
+    if (typeof value === "object" && value !== null) for (const name of Object.keys(value)) below(value as Holder, name, Array.isArray(value) || inputs.collections?.includes(value) ? field : name);
     visit(holder, key, field);
   };
   below(inputs as unknown as Holder, "payload", "");

@@ -1,3 +1,5 @@
+import { eachValue, replace, type Inputs } from "./inputs.js";
+
 /** Which keys hold each object of a state. To change one in place changes all those keys. */
 export class Holders {
   /** Most objects have one. */
@@ -65,4 +67,16 @@ export class SharedObjects {
     const changed = [...this.#found].filter(([object, { json }]) => JSON.stringify(object) !== json);
     return changed.length > 0 ? changed.flatMap(([, { others }]) => [...others]) : undefined;
   }
+}
+
+/** Makes one object of those in a replay's values that are equal, which is the likeliest past of an event that changed a shared one. */
+export function shareEquals({ before }: Inputs): void {
+  const first = new Map<string, unknown>();
+  eachValue({ payload: null, before }, (holder, key) => {
+    const value = holder[key];
+    if (typeof value !== "object" || value === null) return;
+    const json = JSON.stringify(value);
+    if (first.has(json)) replace(holder, key, first.get(json));
+    else first.set(json, value);
+  });
 }

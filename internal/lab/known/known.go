@@ -3,13 +3,11 @@ package known
 
 // scripts has, by an open bug's name in journal/bugs, the folder of a script that shows it.
 var scripts = map[string]string{
-	"rebuild-keeps-a-garbled-payload":                  "changed-readers/rebuild-keeps-a-garbled-payload",
 	"upgrade-leaves-a-silent-registry":                 "changed-rolls/upgrade-leaves-a-silent-registry",
 	"old-recorder-vouches-for-a-lost-generation":       "changed-rolls/old-recorder-vouches-for-a-lost-generation",
 	"unconfirmed-restart-disables-the-registry":        "changed-rolls/unconfirmed-restart-disables-the-registry",
 	"neighbour-pod-takes-the-spool-without-its-memory": "capture-leads/neighbour-pod-takes-the-spool-without-its-memory",
 	"reopening-a-log-often-lags-for-minutes":           "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
-	"fetched-date-is-replayed-as-text":                 "changed-readers/fetched-date-is-replayed-as-text",
 	"acks-lag-after-an-outage":                         "known/acks-lag-after-an-outage",
 	"until-inside-a-partition-replays-it-all":          "known/until-inside-a-partition-replays-it-all",
 	"node-that-restarts-in-an-overload-never-votes":    "edge/node-that-restarts-in-an-overload-never-votes",

@@ -1,0 +1,29 @@
+// Reducers that hold a bid against a Date in another key. Run as a program, it serves the one that its argument names.
+import { fileURLToPath } from "node:url";
+import { serveImmutableReducer, serveReducer, type Reducer } from "../src/index.js";
+
+export interface Bid {
+  /** A text, though the state has a Date in a field of that name. */
+  at: string;
+  sum: number;
+}
+
+export type Lot = Record<string, { at?: Date; sum?: number }>;
+
+const isLate = (bid: Bid, end: Date | undefined): boolean => Date.parse(bid.at) > Number(end);
+
+export const keyed = (checks: boolean): Reducer<Bid, Lot[string]> => ({ payload }, state) => {
+  if (checks && isLate(payload, state.get("end")?.at)) return;
+  const best = state.get("best");
+  if (!best?.at || best.at.getTime() < Date.parse(payload.at.trim())) state.set("best", { at: new Date(payload.at), sum: payload.sum });
+};
+
+export const keys = ["lot.*"];
+
+export const immutable = (checks: boolean) => (state: { lot: Lot }, bid: Bid): { lot: Lot } => {
+  const changes: Lot = {};
+  keyed(checks)({ id: "", payload: bid }, { get: (key) => state.lot[key], set: (key, value) => (changes[key] = value), delete: () => undefined });
+  return changes.best ? { lot: { ...state.lot, ...changes } } : state;
+};
+
+if (process.argv[1] === fileURLToPath(import.meta.url)) await (process.argv[2] === "keyed" ? serveReducer(keyed(true)) : serveImmutableReducer(immutable(true), keys));
