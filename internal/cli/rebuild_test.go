@@ -376,3 +376,24 @@ func TestWhatAnExportLeavesOutIsNotTakenForSound(t *testing.T) {
 	room := newCounters("b: x1-2 x3! x4-9 check expire=4")
 	newShell(t, excerpt{room}).expect(`rebuild r b => 3 expired`)
 }
+
+func TestARebuildHoldsItsPayloadsAgainstTheOtherLogs(t *testing.T) {
+	log := func(replica, n string, count int) string {
+		second := strings.Replace(adds("u:2", 1, count), `"n":1`, n, 1)
+		return counted(replica, states("restore", 0, 0, ""), adds("u:1", 0, 1), second, adds("u:3", count, count+1))
+	}
+	sound := func(replica string) string { return log(replica, `"n":1`, 2) }
+	garbled := func(replica string) string { return log(replica, `"n":7`, 8) }
+	const refused, mended = "has another payload for it, at position 3", `"state":{"k":{"count":3}}`
+	for name, c := range map[string]struct{ room, want string }{
+		"against one":                  {sound("a") + garbled("b"), refused},
+		"against two":                  {sound("a") + garbled("b") + sound("c"), refused},
+		"two against two":              {sound("a") + garbled("b") + sound("c") + garbled("d"), refused},
+		"one that is outvoted":         {garbled("a") + sound("b") + sound("c"), mended},
+		"a payload of the same effect": {sound("a") + log("b", `"n":1,"note":""`, 2), mended},
+	} {
+		if got := rebuilt(t, roomOf(c.room), "b", kv.Reducer{}); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}

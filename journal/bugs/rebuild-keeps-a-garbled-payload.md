@@ -1,13 +1,15 @@
-# `rebuild` keeps a garbled payload (open)
+# `rebuild` kept a garbled payload
 
-**Open. Found by** a model tester of the readers.
+**Found by** a model tester of the readers.
 
-**How it shows.** One replica's build decodes a payload wrongly, and `bisect` names the `content` split. `rebuild` of that replica prints a state made from the wrong payload, with no note. `compare` says `reproduced`.
+**How it showed.** One replica's build decoded a payload wrongly, and `bisect` named the `content` split. `rebuild` of that replica printed a state made from the wrong payload, with no note.
 
-**Cause.** `rebuild` takes its lineage's first record of each event, and holds its payload against no other.
+**Cause.** `rebuild` took its lineage's first record of each event, and held its payload against no other.
 
-**What would fix it.** Reading the other logs too, and refusing an event whose payloads differ. That wasn't built.
+**Fix.** It hears the other logs first (`rebuild/payloads.go`). Where one has another payload, both are applied to the rebuilt state, and it refuses unless they leave the same. A log that is alone against two is outvoted, as in a verdict. Of two replicas neither can be rebuilt across that event, since either may be the garbled one: `--since` past it is the caller's word.
 
-**What to do.** After a `content` split, rebuild a replica that has the true payload.
+`compare` still says `reproduced` of such a room, which is true: it asks whether the reducer gives each record.
 
-**Test.** The script `changed-readers/rebuild-keeps-a-garbled-payload`.
+**Test.** `TestARebuildHoldsItsPayloadsAgainstTheOtherLogs`. The tester's script wasn't at hand.
+
+**Cost.** It reads its own lineage twice, and the room's other logs once, from its start on. It holds about eight bytes for each event.

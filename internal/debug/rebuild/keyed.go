@@ -140,12 +140,20 @@ func (k *keyed) foresee(events []*timeline.Entry) (failure error) {
 	return failure
 }
 
-func (k *keyed) apply(e *timeline.Entry) (result replay.Result, err error) {
-	if e.Whole() {
-		return result, fmt.Errorf("%w: the log goes from keys to a whole state", ErrUnknown)
+func (k *keyed) try(e *timeline.Entry) (map[string]string, error) {
+	result, err := k.outcomeOf(e)
+	changes := map[string]string{}
+	for i := 0; err == nil && i < len(result.After); i++ {
+		if key, after := result.Record.Changes[i].Key, result.After[i].Seen; !bytes.Equal(k.values[key], after) {
+			changes[key] = string(after)
+		}
 	}
-	result, err = k.outcomeOf(e)
-	if err = cmp.Or(err, requireSure(result.Status)); err != nil {
+	return changes, err
+}
+
+func (k *keyed) apply(e *timeline.Entry) (replay.Result, error) {
+	result, err := k.outcomeOf(e)
+	if err != nil {
 		return result, err
 	}
 	for i, c := range result.Record.Changes {
@@ -156,8 +164,11 @@ func (k *keyed) apply(e *timeline.Entry) (result replay.Result, err error) {
 	return result, nil
 }
 
-// outcomeOf replays an event with all the keys that it needs in this state.
+// outcomeOf replays an event with all the keys that it needs in this state. It fails unless that is sure.
 func (k *keyed) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
+	if e.Whole() {
+		return result, fmt.Errorf("%w: the log goes from keys to a whole state", ErrUnknown)
+	}
 	foundAsRecorded := !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return !bytes.Equal(k.values[c.Key], c.Before) })
 	result, isForeseen := k.foreseen[e]
 	switch {
@@ -176,7 +187,7 @@ func (k *keyed) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
 	if errors.Is(err, replay.ErrLacksKey) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)
 	}
-	return result, err
+	return result, cmp.Or(err, requireSure(result.Status))
 }
 
 func (k *keyed) before(e *timeline.Entry) []replay.Value {

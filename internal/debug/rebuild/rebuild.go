@@ -48,6 +48,8 @@ type state interface {
 	foresee(events []*timeline.Entry) error
 	// apply fails unless the replay's outcome is sure.
 	apply(e *timeline.Entry) (replay.Result, error)
+	// try returns the values that apply would change, and leaves the state as it is.
+	try(e *timeline.Entry) (map[string]string, error)
 	// hashes returns those of its keys, in a map that is the caller's.
 	hashes() map[string]history.StateHash
 	// fill gives a restore the state.
@@ -70,6 +72,7 @@ type rebuilder struct {
 	applied    *history.Cut // the events that the state holds. A snapshot's cut may claim one that was skipped.
 	firstBuild string
 	drifts     *drifts
+	rivals     rivals
 	departures int
 	// startIsTaken says that the start isn't empty, that no record leads to it, and that the caller has named no position.
 	startIsTaken bool
@@ -172,6 +175,9 @@ func (r *rebuilder) begin() error {
 	if err != nil {
 		return err
 	}
+	if r.rivals, err = r.findRivals(); err != nil {
+		return err
+	}
 	r.From, r.applied, r.drifts = r.start, stood.Cut.Clone(), newDrifts(r.state.hashes(), whole)
 	if r.root.Attached {
 		r.mayRepeat = map[uint32]bool{}
@@ -231,6 +237,9 @@ func (r *rebuilder) requireStartOutweighs(load *timeline.Entry) error {
 }
 
 func (r *rebuilder) apply(e *timeline.Entry, mayBeRepeat bool) error {
+	if err := r.requireOneEffect(e); err != nil {
+		return err
+	}
 	result, err := r.state.apply(e)
 	if r.Events++; r.Events == 1 {
 		r.firstBuild = e.Build()

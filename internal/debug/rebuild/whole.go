@@ -145,7 +145,8 @@ func (w *whole) text() ([]byte, error) {
 
 func (*whole) foresee([]*timeline.Entry) error { return nil }
 
-func (w *whole) apply(e *timeline.Entry) (result replay.Result, err error) {
+// outcomeOf fails unless the replay is sure.
+func (w *whole) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
 	if !e.Whole() {
 		return result, fmt.Errorf("%w: the log goes from a whole state to keys", ErrUnknown)
 	}
@@ -153,7 +154,20 @@ func (w *whole) apply(e *timeline.Entry) (result replay.Result, err error) {
 	if err == nil && result.After[0].IsLeftByThrow() && result.Verdict() != replay.Right {
 		result.Status = replay.Unsure
 	}
-	if err = cmp.Or(err, requireSure(result.Status)); err != nil {
+	return result, cmp.Or(err, requireSure(result.Status))
+}
+
+func (w *whole) try(e *timeline.Entry) (map[string]string, error) {
+	result, err := w.outcomeOf(e)
+	if err != nil {
+		return nil, err
+	}
+	return map[string]string{history.WholeKey: string(result.After[0].Seen)}, nil
+}
+
+func (w *whole) apply(e *timeline.Entry) (replay.Result, error) {
+	result, err := w.outcomeOf(e)
+	if err != nil {
 		return result, err
 	}
 	w.value = result.After[0]
