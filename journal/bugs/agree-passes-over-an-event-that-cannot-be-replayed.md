@@ -1,16 +1,19 @@
-# `agree` passes over an event that can't be replayed (open in part)
+# `agree` passed over an event that can't be replayed
 
 **Found by** a model tester of the Yjs package, on the real programs. A model developer then saw it in 1 of 800 random Redux rooms.
 
-**How it shows.** A replica gets an event wrong, and a later write hides that before the two replicas next have the same events. Only replay can then show the fault. If that replay is unknown, and no peer applied the event to the same inputs, `bisect` agrees.
+**How it showed.** A replica gets an event wrong, and a later write hides that before the two replicas next have the same events. Only replay can then show the fault. If that replay was unknown, and no peer had applied the event to the same inputs, `bisect` agreed.
 
-**Cause.** The pass keeps a record that replay finds wrong, and forgets one that it can't replay.
+**Cause.** The pass kept a record that replay found wrong, and forgot one that it couldn't replay. So it did where both sides' replays failed for want of a key, since a fault that both share is no split.
 
-**Fixed: a whole state's first events.** If no snapshot precedes them, `agree/unreplayed.go` wants a peer's record with the same two hashes for each, or a replay from a peer's equal start. Otherwise the room is refused as `undecided`. `TestAWholeStatesEventThatNothingCanVouchForGetsNoAgreement` failed without that. It costs the `agree` of a healthy room whose logs begin with no snapshot and take events in different orders, until a `--since` passes the first snapshot. A log that begins with one reads nothing more.
+**Fix.** One rule for keys and whole states, which replaced the one for a whole state's first events. An agreement needs each record to be reproduced, if need be with fetched keys, or to be wrong by a replay that lacked nothing, or to have a peer with the same step. Otherwise the room is `undecided`, and the refusal names the record.
 
-**Open.**
+The pass keeps one span of positions for each replica, which holds all such records (`Tally.Unreplayed`). `agree/unreplayed.go` looks at that span again under the query's own reducer. So the marks grow by a few bytes a log, the answer doesn't depend on what else the span holds, and a room whose replays all succeed reads nothing more. The calm stream and the jumps already leave any record that isn't reproduced to the pass.
 
-- A keyed event on which the reducer breaks off after asking for a key that no record gives. `TestOpenBugAKeyedEventThatNothingCanVouchForGetsNoAgreement` is expected to fail.
-- A whole state's events between expiry or a gap and the next snapshot. Refusing for those would refuse most such rooms once records expire, so the range should rather begin at that snapshot.
+After expiry a whole state can't be replayed up to its next snapshot. The range of an agreement then begins there, and the report says so. A `--since` inside that stretch is refused.
 
-**Not tried.** The keyed case needs the pass to keep such records, in its marks and in the calm stream too. The packages' guesses make many replays unknown in healthy rooms, so the cost in answers must be measured first.
+**What else was weighed.** A list of the records would grow with the room. To refuse splits too, since such a record may hide an earlier one, would cost most pages in those rooms. A culprit is still a real split.
+
+**Tests.** `TestAKeyedEventThatNothingCanVouchForGetsNoAgreement` and `TestAnAgreementOnAWholeStateBeginsAtItsFirstSnapshotSinceExpiry`, and "concurrent events that use Dates agree, unless a later write hides a fault" in the Node package.
+
+**Cost.** The rule alone refused healthy Node rooms whose concurrent events call a `Date`'s methods, look into an object with no prototype or change one that two keys share: the reducer's guess was made on their JSON, and missed. [The package now records those fields](fetched-date-is-replayed-as-text.md), and guesses that equal objects were one. The guess then confirms the record. Rooms whose concurrent events call the methods of a class's instance stay refused.

@@ -7,7 +7,7 @@
 //	newcomers.go     Or has it only just joined?
 //	abandoned.go     Was each state that a resync replaced compared too?
 //	checks.go        Does a last check show a change that no match holds yet? stored.go excuses a stored state.
-//	unreplayed.go    Does a peer vouch for each event of a whole state that no snapshot precedes?
+//	unreplayed.go    Does a peer vouch for each record that replay can't judge?
 //	untraced.go      Might another source of a snapshot have a split behind it?
 //	repeats.go       Had each replica that didn't make a repeat left by then?
 //	whole_*.go       Were whole states brought to the same events? snapshots.go asks that of one with no hash.

@@ -19,7 +19,7 @@ import (
 // requireWholeStatesCompared refuses to agree on a whole state that starts blind, and was never held against another's.
 // Its hashes say nothing but at the very same events, and to construct those takes a snapshot.
 func (a *Agreement) requireWholeStatesCompared() error {
-	if err := cmp.Or(a.refuseHashlessMerges(), a.requireExplainedSnapshots(), a.requireIdleStatesEqual(), a.requireFirstEventsWitnessed()); err != nil {
+	if err := cmp.Or(a.refuseHashlessMerges(), a.requireExplainedSnapshots(), a.requireIdleStatesEqual()); err != nil {
 		return err
 	}
 	sweptWhatIsGone := a.swept && !a.Extent.Intact()

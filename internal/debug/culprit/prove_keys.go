@@ -5,14 +5,11 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/finding"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/ruling"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // tryOtherKeys convicts no record by a replay that lacked a key, unless it is still wrong with the value that its replica had there.
@@ -35,7 +32,7 @@ func (d *Describer) tryOtherKeys(found *finding.Finding, c *report.Culprit, clai
 	if err != nil || !result.Lacked() {
 		return nil, err
 	}
-	result, err = d.Replayer.Fetch(result, recalled{d.Extent.Forest, e})
+	result, err = d.Replayer.Fetch(result, replay.Recalled(d.Extent.Forest, e))
 	switch {
 	case err != nil && !errors.Is(err, replay.ErrLacksKey):
 		return nil, err
@@ -45,27 +42,4 @@ func (d *Describer) tryOtherKeys(found *finding.Finding, c *report.Culprit, clai
 		return d.Dispute(found)
 	}
 	return nil, ruling.Undecided("the reducer needs a key for event %s that its records don't list, so it may not be the replicas' own: --build-cmd gives their build's", e.ID).WithSuspect(c)
-}
-
-// recalled is the replay.Keys that an event found, by the last record of each in its lineage.
-type recalled struct {
-	forest *lineage.Forest
-	event  *timeline.Entry
-}
-
-// All implements replay.Keys. A verdict reads no entire state.
-func (recalled) All() (map[string][]byte, error) { return nil, nil }
-
-// Get implements replay.Keys.
-func (r recalled) Get(key string) (_ []byte, known bool, _ error) {
-	left, err := r.forest.Recall(key, history.Place{Replica: r.event.Log.Replica, Pos: r.event.Pos})
-	if err != nil || !left.Known || left.Hash == lineage.Hash(key, nil) {
-		return nil, left.Known, err
-	}
-	e, err := r.forest.Entry(left.At)
-	if err != nil || e.Change(key) == nil {
-		return nil, false, err
-	}
-	value := e.Change(key).After
-	return value, lineage.Hash(key, value) == left.Hash, nil
 }

@@ -18,6 +18,7 @@ type PassResult struct {
 	LastHashes  map[history.Place]uint64      // or the last hash of a whole state
 	JudgedLanes []history.Place               // where the lanes stood that were left to be judged, once all was read
 	Ignored     []pass.IgnoredEvent           // what late logs ignored, and may have had before
+	Unreplayed  map[string]history.Interval   // as in pass.Tally
 	Abandoned   bool                          // it dropped what waited for a match, as a listing amid a backlog does. That it saw no difference then proves nothing
 	Frontier    *Frontier                     // nil unless the judge made haste
 
@@ -26,7 +27,7 @@ type PassResult struct {
 
 // TakeTally notes a pass's tally, and the incidents that the book keeps in pages for the state that it resumed, if any.
 func (p *PassResult) TakeTally(in *Input, resumed *marks.Snapshot, tally pass.Tally) error {
-	p.Closed, p.blindRoots, p.Gauges = tally.Closed, tally.Blind, tally.Gauges
+	p.Closed, p.blindRoots, p.Gauges, p.Unreplayed = tally.Closed, tally.Blind, tally.Gauges, tally.Unreplayed
 	if resumed == nil {
 		return nil
 	}

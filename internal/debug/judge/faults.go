@@ -92,14 +92,18 @@ func (c *comparison) wrong(e *event, side int, sameInputs bool, v *verdicts) []s
 		inputs[0], _ = c.borrow(inputs[0], e.inputs[1-side][0])
 	}
 	expected := c.replay(step, keys, inputs)
+	wrong := differing(keys, expected, outputs)
+	reproduced := slices.EqualFunc(expected, outputs, value.equals)
+	isInDoubt := lacked(expected) || len(wrong) == 0 && !rejected(expected)
+	if !reproduced && isInDoubt && c.Unreplayed != nil {
+		c.Unreplayed(step.At)
+	}
 	if rejected(expected) {
 		return names(keys)
 	}
-	wrong := differing(keys, expected, outputs)
-	reproduced := slices.EqualFunc(expected, outputs, value.equals)
 	if v.untried = v.untried || !reproduced; isItsOwn && c.final { // matches are judged side by side, and mustn't depend on each other
 		step.Entry.Reproduced.Store(reproduced)
-		step.Entry.Refuted.Store(len(wrong) > 0)
+		step.Entry.Refuted.Store(len(wrong) > 0 && !isInDoubt)
 	}
 	if len(wrong) > 0 && !sameInputs && c.doubts(e, side) {
 		return nil

@@ -184,6 +184,8 @@ type Judge struct {
 	Hasty bool
 	// Judged, if set, is called after each stretch, with its steps if it had a fault or a split.
 	Judged func(suspects [2][]*Step)
+	// Unreplayed, if set, is told of each record that needed a replay, which said nothing of it, or lacked a key.
+	Unreplayed func(history.Place)
 
 	err error // the first; what follows it is worthless, and harmless
 }

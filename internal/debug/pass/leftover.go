@@ -45,5 +45,5 @@ func (p *Pass) replayLeftovers(lanes ...*lane) error {
 			}
 		}
 	}
-	return p.verify(steps, false)
+	return p.verify(steps, nil)
 }

@@ -35,8 +35,7 @@ func (p *Pass) screen(t *table) error {
 	}
 	t.seen = cleared(t.seen, entries)
 	unsettled := p.unsettled()
-	var suspects []*judge.Step
-	onlySamples := true
+	var suspects, samples []*judge.Step
 	contested := map[history.Dot]bool{} // events with two outcomes from the same inputs
 	for i, l := range p.lanes {
 		r, stamp := &t.rows[i], int32(len(p.lanes)+i+1)
@@ -76,7 +75,9 @@ func (p *Pass) screen(t *table) error {
 					contested[step.Dot] = true
 				}
 				if marked = marked || differs; !known && e.uncleared && !step.Sound {
-					suspects, onlySamples = append(suspects, step), onlySamples && e.sampled
+					if suspects = append(suspects, step); e.sampled {
+						samples = append(samples, step)
+					}
 				}
 			}
 			if marked || len(keys) > 1 {
@@ -85,7 +86,7 @@ func (p *Pass) screen(t *table) error {
 			}
 		}
 	}
-	if err := p.verify(suspects, onlySamples); err != nil {
+	if err := p.verify(suspects, samples); err != nil {
 		return err
 	}
 	p.scoreReducer(suspects, contested)
@@ -158,8 +159,8 @@ func (t *table) root(id int32) int32 {
 	return id
 }
 
-// verify replays some steps' records, and notes in each whether it is sound or wrong.
-func (p *Pass) verify(suspects []*judge.Step, onlySamples bool) error {
+// verify replays some steps' records, and notes in each whether it is sound or wrong. Samples are those that are the same on all lanes.
+func (p *Pass) verify(suspects, samples []*judge.Step) error {
 	if len(suspects) == 0 {
 		return nil
 	}
@@ -171,13 +172,13 @@ func (p *Pass) verify(suspects []*judge.Step, onlySamples bool) error {
 			suspects = slices.SortedStableFunc(slices.Values(suspects), comparePositions)
 		}
 	}
-	verdicts := make([]replay.Verdict, len(suspects))
+	verdicts := make([]replay.Finding, len(suspects))
 	share := max(len(suspects)/runtime.GOMAXPROCS(0)+1, replaysEach)
 	shares := (len(suspects) + share - 1) / share
 	err := p.each(shares, p.replayWidth(shares), (*Pass).replayWorker, func(w *worker, task int) error {
 		from, to := task*share, min((task+1)*share, len(suspects))
 		replayer := w.replayer
-		if onlySamples {
+		if len(samples) == len(suspects) {
 			replayer = replayer.ForSamples()
 			defer func() { w.replayer.Count(replayer.Calls()) }()
 		}
@@ -202,12 +203,16 @@ func (p *Pass) verify(suspects []*judge.Step, onlySamples bool) error {
 	}
 	for i, step := range suspects {
 		// A wrong reducer can't work out a whole state, and then has no opinion of what follows.
-		if verdicts[i] != replay.Right {
+		if verdicts[i].Verdict != replay.Right {
 			if err := p.noteUnsound(step); err != nil {
 				return err
 			}
 		}
-		step.Sound, step.Wrong = verdicts[i] == replay.Right, verdicts[i] == replay.Wrong
+		step.Sound, step.Wrong = verdicts[i].Verdict == replay.Right, verdicts[i].Verdict == replay.Wrong
+		if !step.Sound && (!step.Wrong || verdicts[i].Lacked) && !slices.Contains(samples, step) {
+			p.lead.noteUnreplayed(step.At)
+		}
 	}
+	p.takeUnreplayed(p.lead)
 	return nil
 }

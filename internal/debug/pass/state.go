@@ -40,6 +40,8 @@ type Tally struct {
 	// Ignored has the events that changed nothing in a lane that began in a running room, though the reducer applies them, and
 	// that it may have had before. Only a replica's first of each origin is kept, which is an ancestor of the others.
 	Ignored []IgnoredEvent `cbor:",omitempty"`
+	// Unreplayed has, for each replica, a span with all its records that needed a replay, and of which that said nothing. It is never changed in place.
+	Unreplayed map[string]history.Interval `cbor:",omitempty"`
 	// Unrecorded is the encoded cut of the events that skips were placed without, as no log held them.
 	Unrecorded []byte
 	// Each of Loans is a lane, and the records that told it what it has skipped or when it drifted. A query without all of those mustn't know that.

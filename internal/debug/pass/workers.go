@@ -27,12 +27,15 @@ type worker struct {
 
 	incidents []*judge.Incident // that have healed
 	suspects  []history.Place   // for Evidence.Suspect
+
+	unreplayed map[string]history.Interval // for Tally.Unreplayed
 }
 
 // newJudge returns a worker that can judge too. With an examiner, it notes the evidence of each stretch.
 func (p *Pass) newJudge(replayer *replay.Replayer, examiner *replay.Examiner) *worker {
 	w := &worker{replayer: replayer, examiner: examiner}
 	w.judge = &judge.Judge{Origins: p.opt.Origins, Forest: p.opt.Forest, Replayer: replayer, Limit: p.opt.Limit, Cleared: p.opt.Cleared}
+	w.judge.Unreplayed = w.noteUnreplayed
 	if examiner == nil {
 		return w
 	}
@@ -98,6 +101,7 @@ func (p *Pass) each(tasks, width int, hire func(*Pass) *worker, do func(w *worke
 // merge moves what a worker has found to the pass.
 func (p *Pass) merge(w *worker) {
 	p.Closed = append(p.Closed, w.incidents...)
+	p.takeUnreplayed(w)
 	for _, at := range w.suspects {
 		p.opt.Evidence.Suspect(at)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/reducer"
 )
@@ -31,6 +32,31 @@ func (k Known) Get(key string) ([]byte, bool, error) { return k[key], true, nil 
 
 // All implements Keys.
 func (k Known) All() (map[string][]byte, error) { return k, nil }
+
+// Recalled returns the keys that an event found, by the last record of each in its lineage.
+func Recalled(forest *lineage.Forest, e *timeline.Entry) Keys { return recalled{forest, e} }
+
+type recalled struct {
+	forest *lineage.Forest
+	event  *timeline.Entry
+}
+
+// All implements Keys. A verdict reads no entire state.
+func (recalled) All() (map[string][]byte, error) { return nil, nil }
+
+// Get implements Keys.
+func (r recalled) Get(key string) (_ []byte, known bool, _ error) {
+	left, err := r.forest.Recall(key, history.Place{Replica: r.event.Log.Replica, Pos: r.event.Pos})
+	if err != nil || !left.Known || left.Hash == lineage.Hash(key, nil) {
+		return nil, left.Known, err
+	}
+	e, err := r.forest.Entry(left.At)
+	if err != nil || e.Change(key) == nil {
+		return nil, false, err
+	}
+	value := e.Change(key).After
+	return value, lineage.Hash(key, value) == left.Hash, nil
+}
 
 // ErrLacksKey says that a replay can't be given what it asks for.
 var ErrLacksKey = errors.New("the reducer needs a key")

@@ -34,7 +34,9 @@ type Value struct {
 	Threw bool
 	// Guessed says, with Threw, that the reducer gave an answer which can only confirm a record.
 	Guessed bool
-	whole   *wholeState
+	// Lacked says that the reducer asked for a key that it wasn't given.
+	Lacked bool
+	whole  *wholeState
 }
 
 // Status says how far a Value can be trusted.
@@ -165,7 +167,8 @@ func (r *Replayer) Verify(e *timeline.Entry) (Verdict, error) {
 	if err := r.tryToReproduce(e); err != nil {
 		return Unknown, err
 	}
-	return r.verdictOn(e)
+	finding, err := r.findingOn(e)
+	return finding.Verdict, err
 }
 
 // tryToReproduce notes in a keyed record if the reducer gives its very bytes.
@@ -180,17 +183,27 @@ func (r *Replayer) tryToReproduce(e *timeline.Entry) error {
 	return err
 }
 
-// verdictOn checks a record, unless it has been reproduced.
-func (r *Replayer) verdictOn(e *timeline.Entry) (Verdict, error) {
+// Finding is a verdict on a record's own keys. Lacked says that the reducer asked for another, so that a Wrong one may be Right with that.
+type Finding struct {
+	Verdict
+	Lacked bool
+}
+
+// findingOn checks a record, unless it has been reproduced.
+func (r *Replayer) findingOn(e *timeline.Entry) (Finding, error) {
 	if e.Reproduced.Load() {
 		r.standing.noteReproduced(e)
-		return Right, nil
+		return Finding{Verdict: Right}, nil
 	}
-	verdict, _, err := r.Check(e)
-	if verdict == Right {
+	result, err := r.Run(e, Before(e))
+	if err != nil {
+		return Finding{Verdict: Unknown}, err
+	}
+	finding := Finding{result.onItsKeys(), result.Lacked()}
+	if finding.Verdict == Right {
 		e.Reproduced.Store(true)
 	}
-	return verdict, err
+	return finding, nil
 }
 
 var spareKeys = sync.Pool{New: func() any { return new([]history.Change) }}
@@ -221,6 +234,9 @@ const (
 // Apply is Run, for a caller that carries the values on. It must not change them.
 func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
 	result, err := r.Run(e, before)
+	for i := 0; i < len(result.After) && result.Lacked(); i++ {
+		result.After[i].Lacked = true
+	}
 	return result.After, err
 }
 

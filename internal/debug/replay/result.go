@@ -14,6 +14,8 @@ type Result struct {
 	Record        *timeline.Entry // with the keys that the event was given
 	Before, After []Value         // one for each of those
 	Status        Status
+	// FitsAnotherSpelling says that it is Unsure since the spelling of its inputs matters, and that one gives the record.
+	FitsAnotherSpelling bool
 
 	said     reach
 	spelling *spelling // nil for the canonical one

@@ -56,6 +56,7 @@ func (r *Replayer) runInAnySpelling(asked Result) (Result, error) {
 		return escaped.Bytes()
 	}
 	if escaped, wasRun, failure := r.runSpelt(asked, escape("", record.Payload), escape); wasRun && failure == nil && !record.HasFloats() && departsFrom(escaped, plain) {
+		asked.FitsAnotherSpelling = isOwn && escaped.onItsKeys() == Right
 		return asked.failed(Unsure), nil
 	}
 	return plain, nil

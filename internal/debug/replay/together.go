@@ -82,7 +82,7 @@ func (r *Replayer) CheckAll(entries []*timeline.Entry) func(int) (Verdict, []Val
 }
 
 // VerifyAll is Verify for many records. One that a batch doesn't reproduce is judged by a replay of its own.
-func (r *Replayer) VerifyAll(entries []*timeline.Entry, verdicts []Verdict) (failure error) {
+func (r *Replayer) VerifyAll(entries []*timeline.Entry, findings []Finding) (failure error) {
 	r.Together(len(entries), func(r *Replayer, _, i int) {
 		if failure == nil {
 			err := r.tryToReproduce(entries[i])
@@ -90,7 +90,7 @@ func (r *Replayer) VerifyAll(entries []*timeline.Entry, verdicts []Verdict) (fai
 		}
 	})
 	for i := 0; i < len(entries) && failure == nil; i++ {
-		verdicts[i], failure = r.verdictOn(entries[i])
+		findings[i], failure = r.findingOn(entries[i])
 	}
 	return failure
 }

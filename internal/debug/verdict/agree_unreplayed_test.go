@@ -4,9 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/reducer"
 )
 
@@ -47,25 +48,93 @@ func TestAWholeStateWithNoSnapshotAgreesWhereEachStepIsShared(t *testing.T) {
 	p.want(t, "agree")
 }
 
-// Replica b gets u:1 wrong, and a concurrent write hides that. The reducer asks for a key that no record gives, so it can't replay u:1.
-func TestOpenBugAKeyedEventThatNothingCanVouchForGetsNoAgreement(t *testing.T) {
-	OpenBug(t, "agree-passes-over-an-event-that-cannot-be-replayed")
+// hiddenByAConcurrentWrite has b do something for u:1, between events that both record alike. A concurrent write then hides what.
+func hiddenByAConcurrentWrite(done string, coldIsRecorded bool) *play {
 	p, a, b := newPlay()
-	run(1, "k=1 cold=1", a, b)
-	beginCapture(a, b)
-	a.log("restore", "hash")
-	b.log("restore", "hash")
-	concurrent, wrong := a.make("k<9"), (&actor{play: p, name: "u", state: map[string][]byte{}, cut: map[string]uint64{}}).make("k<2 asks")
-	b.botch(wrong, "k=5")
+	if run(1, "k=1 cold=1", a, b); !coldIsRecorded {
+		beginCapture(a, b)
+		a.log("restore", "hash")
+		b.log("restore", "hash")
+	}
+	run(40, "n+1", a, b)
+	concurrent, doubted := a.make("k<9"), (&actor{play: p, name: "u", state: map[string][]byte{}, cut: map[string]uint64{}}).make("k<2 asks")
+	b.botch(doubted, done)
 	b.apply(concurrent)
-	a.apply(wrong)
-	Equal(t, "by a reducer that keeps to its keys", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "misapplied u:1 on b [k] healed unwitnessed")
+	a.apply(doubted)
+	run(80, "n+1", a, b)
+	return p
+}
 
+func TestAKeyedEventThatNothingCanVouchForGetsNoAgreement(t *testing.T) {
 	asking := reducer.Func("asking", func(event reducer.Event, state reducer.State) error {
 		if slices.Contains(words(event), "asks") && state.Get("cold") == nil {
 			return reducer.ErrRejected
 		}
 		return compute(event, state)
 	})
-	Equal(t, "it agrees", ask(t, p.capture(), verdict.Query{Reducer: asking}).Outcome == report.Agree, false)
+	for _, c := range []struct {
+		name, done     string
+		coldIsRecorded bool
+		reducer        reducer.Reducer
+		since, want    string
+	}{
+		{"a reducer that keeps to its keys", "k=5", false, nil, "", "misapplied u:1 on b [k] healed unwitnessed"},
+		{"one that asks for a key that no record gives", "k=5", false, asking, "", "undecided"},
+		{"a key that shows the fault", "k=5", true, asking, "", "undecided"},
+		{"a key that clears the record", "k<2", true, asking, "", "agree"},
+		{"a guess that misses the record", "k=5", false, guessing{}, "", "undecided"},
+		{"a guess that confirms it", "k<2", false, guessing{}, "", "agree"},
+		{"a range that leaves it out", "k=5", false, guessing{}, "a:60", "agree"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p, q := hiddenByAConcurrentWrite(c.done, c.coldIsRecorded), verdict.Query{Reducer: c.reducer}
+			if c.since != "" {
+				q.Since = at(c.since)
+			}
+			p.want(t, c.want, q)
+			if src := p.capture(); c.reducer != nil { // the marks say where to look
+				s := visit.NewSweeper(src, src, c.reducer)
+				s.Pace = pace
+				sweep(t, s)
+				Equal(t, "swept by that reducer", gist(ask(t, src, q)), c.want)
+			}
+		})
+	}
+}
+
+// guessing can only confirm a record, as the Node package's command does beside a Date.
+type guessing struct{}
+
+func (guessing) Name() string { return "guessing" }
+
+func (guessing) Apply(event reducer.Event, keys []history.Change) error {
+	err := reducer.Func("", compute).Apply(event, keys)
+	if event.Threw != nil {
+		*event.Threw, *event.Beyond = true, true
+	}
+	return err
+}
+
+func TestAnAgreementOnAWholeStateBeginsAtItsFirstSnapshotSinceExpiry(t *testing.T) {
+	p, a, b := newPlay()
+	a.whole, b.whole = true, true
+	run(20, "n+1", a, b)
+	concurrent, first := a.make("j=1"), (&actor{play: p, name: "u", state: map[string][]byte{}, cut: map[string]uint64{}}).make("k=1")
+	b.botch(first, "k=9")
+	second := b.make("k=2")
+	b.apply(concurrent)
+	a.apply(first, second)
+	a.log("check", "state")
+	b.log("check", "state")
+	run(5, "n+1", a, b)
+	src := p.capture()
+	src.Expire(room, "a", 16)
+	src.Expire(room, "b", 16)
+	r := ask(t, src, verdict.Query{Reducer: p.reducer()})
+	Equal(t, "the answer", gist(r), "agree")
+	for _, begins := range r.Begins {
+		Equal(t, "where it begins on "+begins.Replica, *begins.Pos, history.Pos(23))
+	}
+	Equal(t, "the replicas on which it says so", len(r.Begins), 2)
+	Equal(t, "a range that is said to hold the fault", gist(ask(t, src, verdict.Query{Reducer: p.reducer(), Since: at("a:19")})), "undecided")
 }

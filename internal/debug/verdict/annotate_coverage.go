@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/agree"
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/report"
@@ -73,9 +74,9 @@ func givesWholeState(e *timeline.Entry) bool {
 	return e.Kind != history.Event
 }
 
-// beginnings returns nothing unless it is retention that bounds the range.
-func (d *draft) beginnings() []report.Beginning {
-	lost, reachesExpiry := history.NewCut(d.Origins), false
+// beginnings returns nothing unless it is retention that bounds the range. It is given any events that count as lost besides.
+func (d *draft) beginnings(lost *history.Cut) []report.Beginning {
+	reachesExpiry := false
 	for _, e := range d.Extent.Ends {
 		if root := e.Life.Root(); root.Start == timeline.AfterExpiry && e.Lost != nil {
 			first, err := d.Extent.Bounds.First(root.Log)
@@ -100,6 +101,23 @@ func (d *draft) beginnings() []report.Beginning {
 	return slices.CompactFunc(all, func(a, b report.Beginning) bool {
 		return a.Replica == b.Replica && a.Pos != nil && b.Pos != nil && *a.Pos == *b.Pos
 	})
+}
+
+// passedOver returns the events that an agreement has left out for want of a snapshot, which expiry has taken.
+func (d *draft) passedOver() (*history.Cut, error) {
+	events := history.NewCut(d.Origins)
+	for _, life := range d.Extent.Lives {
+		if pos, err := agree.PassedOver(d.Facts, life); err != nil {
+			return nil, err
+		} else if pos > 0 {
+			cut, err := d.Extent.CutAt(life.Log.Replica, pos)
+			if err != nil {
+				return nil, err
+			}
+			events = events.Union(cut)
+		}
+	}
+	return events, nil
 }
 
 // firstHolding returns the first place of a lineage at which it has all of some events, or none.
