@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// costsFile has a line for each test that isn't cheap: its folder, its name, and its cost. A new test counts as cheap.
+// costsFile has a line for each test that isn't cheap: its folder, its name, and its cost. A budget takes a new test for cheap.
 const costsFile = ".ci/costs.txt"
 
 // cost is what a test takes when it runs alone, in seconds.

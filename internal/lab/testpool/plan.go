@@ -33,7 +33,18 @@ type job []*test
 // cheapPerJob is how many cheap tests share a process.
 const cheapPerJob = 10
 
-// plan returns the jobs, the longest first.
+// rank is how long a job may take. A test with no known cost may be new, and as long as any.
+func (j job) rank() float64 {
+	if j[0].cost.isCheap() {
+		return unmeasuredSeconds
+	}
+	return j[0].cost.load()
+}
+
+// unmeasuredSeconds puts such tests behind only the few that are longest.
+const unmeasuredSeconds = 90
+
+// plan returns the jobs, those that may be longest first.
 func plan(tests []*test, eachAlone bool) (jobs []job) {
 	cheap := map[string]job{}
 	for _, t := range tests {
@@ -46,6 +57,6 @@ func plan(tests []*test, eachAlone bool) (jobs []job) {
 	for _, all := range cheap {
 		jobs = slices.AppendSeq(jobs, slices.Chunk(all, cheapPerJob))
 	}
-	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Compare(b[0].cost.load(), a[0].cost.load()) })
+	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Compare(b.rank(), a.rank()) })
 	return jobs
 }

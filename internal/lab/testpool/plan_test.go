@@ -30,10 +30,10 @@ func TestABudgetKeepsNeededAndNewTestsAndDropsTheDearest(t *testing.T) {
 	Equal(t, "on many", namesOf(within(5*time.Second, 32, someTests, needed)), []string{"pinned", "new", "newer", "fair", "dear"})
 }
 
-func TestEachTestIsInOneJobAndTheLongestGoFirst(t *testing.T) {
+func TestEachTestIsInOneJobAndThoseThatMayBeLongestGoFirst(t *testing.T) {
 	var got [][]string
-	for _, j := range plan(someTests, false) {
+	for _, j := range plan(append([]*test{{folder: "b", name: "soak", cost: cost{cpu: 20, wall: 200}}}, someTests...), false) {
 		got = append(got, namesOf(j))
 	}
-	Equal(t, "the jobs", got, [][]string{{"pinned"}, {"dear"}, {"sleepy"}, {"fair"}, {"new", "newer"}})
+	Equal(t, "the jobs", got, [][]string{{"soak"}, {"new", "newer"}, {"pinned"}, {"dear"}, {"sleepy"}, {"fair"}})
 }
