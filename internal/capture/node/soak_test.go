@@ -181,9 +181,6 @@ func TestAClusterStaysOneSizeAndGetsOverFullDisks(t *testing.T) {
 		Equal(t, "records wait while the disks are full", s.waiting() > 10*current, true)
 		s.filled.Store(false)
 		s.run(6)
-		if t := r.T; s.waiting() > current { // in some runs
-			OpenBug(t, "backlog-outlasts-full-disks")
-		}
 		wantSteady("six retentions after its disks were full")
 	})
 }
