@@ -211,16 +211,18 @@ func TestPositionsGivenAgain(t *testing.T) {
 
 		other := event(7)
 		other.Payload = []byte("0")
-		for want, e := range map[error]*recorder.Event{recorder.ErrConflict: other, recorder.ErrInGap: event(15)} {
+		wantRefusal := func(from, to int, e *recorder.Event, want error, left string) {
 			rec = w.startFor(pump.Complete, recorder.Options{})
-			log := w.write(rec, "r", 5, 6)
-			w.must(errors.Join(log.Append(e), log.Append(event(23))))
+			log := w.write(rec, "r", from, to)
+			w.must(errors.Join(log.Append(e), log.Append(event(24))))
 			var failure *recorder.Error
 			if err := rec.Close(w.soon()); !errors.Is(err, want) || !errors.As(err, &failure) || failure.Pos != e.Pos {
 				w.Errorf("got %v, want %v at %d", err, want, e.Pos)
 			}
-			w.expect("r", "1-12 20-22 closed")
+			w.expect("r", left)
 		}
+		wantRefusal(5, 6, other, recorder.ErrConflict, "1-12 20-22 closed")
+		wantRefusal(23, 23, event(15), recorder.ErrInGap, "1-12 20-23 silent") // a run can't go back to fill one
 	})
 }
 

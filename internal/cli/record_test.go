@@ -76,7 +76,10 @@ func TestRecordContinuesAndRepeats(t *testing.T) {
 	c.run(likes(14, 19), 0, `"saved":19}`, "record") // which lies between two runs
 	c.holds("r", "a", likes(1, 21))
 	c.run(likes(22, 22)+likes(30, 30), 0, `"saved":30}`, "record")
-	c.run(likes(25, 25), 2, "line 1: "+`room "r", replica "a", position 25: it lies in a gap`, "record")
+	c.run(likes(31, 31)+likes(25, 25), 2, "line 2: "+`room "r", replica "a", position 25: it lies in a gap`, "record")
+	c.run(likes(25, 29), 0, `"saved":29}`, "record") // inside a run
+	c.run(likes(23, 24), 0, `"saved":24}`, "record")
+	c.holds("r", "a", likes(1, 31))
 }
 
 func TestRecordKeepsWhatCameBeforeABadLine(t *testing.T) {

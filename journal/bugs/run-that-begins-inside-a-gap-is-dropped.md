@@ -1,11 +1,15 @@
-# A late run that begins inside a gap is dropped (open)
+# A late run that began inside a gap was dropped
 
-**Found by** a schedule of `TestCrowdedSchedules`, in simulation only. It shows in 12 runs of 12, and as often on v0.6.
+**Found by** a schedule of `TestCrowdedSchedules`, in simulation only. It showed in 12 runs of 12, and as often on v0.6.
 
-**How it shows.** A replica gives its own positions. While the disks are full, its recorder loses its spool with record 41, and goes on from 42. The replica later moves to another server at 129, whose run reaches the nodes first. Records 42 to 128 then get `ErrInGap`, though they lay intact in a spool. None had been acknowledged, and the log shows the gap.
+**How it showed.** A replica gives its own positions, and leaves its first server with no close. On the second, record 41 is lost with a spool while the disks are full. The replica later returns to the first at 129, which reaches the nodes first. Records 42 to 128 then got `ErrInGap`, though they lay intact in a spool.
 
-**Cause,** by reading. `Log.jumped` in `internal/cluster/succession` lets a run fill a gap only from the gap's first position.
+**Cause.** `Log.jumped` in `internal/cluster/succession` let a run fill a gap only from its first position, and only if another run had begun with that gap.
 
-**What would fix it.** A run that begins anywhere in such a gap, with a gap of its own before it. That wasn't tried.
+**Wrong guess.** By reading, the first limit alone was the cause. With that lifted the schedule still failed: the first server had gone on in its old run, so the gap lay inside one.
 
-**Test.** `TestOpenBugARunThatBeginsInsideAGapIsSaved` in `internal/lab/faultsim`, expected to fail.
+**Fix.** A run may begin anywhere in a gap of any run that gives its positions. It goes on from the last record before that gap, and so begins with a shorter one, which a third can fill in turn. Readers already took such logs, if the runs arrived in the other order.
+
+**Test.** `TestARunThatBeginsInsideAGapIsSaved` in `internal/capture/node`, and seed 7000000011 in `TestSchedulesThatFailedOnce`. `TestPositionsGivenAgain`, `TestRecordContinuesAndRepeats` and `TestALogIsContinuedAndCompared` had demanded the old refusal. They now demand it of a run that goes back past its own records.
+
+**Cost.** None known. Gaps among automatic positions still can't be filled.

@@ -28,13 +28,17 @@ func TestALogIsContinuedAndCompared(t *testing.T) {
 				r.record("r", 60, 70, "y")
 				r.expect("r", "x1-50 gap51-59 y60-70 closed")
 
-				for pos, want := range map[int]error{45: recorder.ErrConflict, 55: recorder.ErrInGap} {
-					rec := r.recorder("recorder")
-					give(rec, "r", pos, pos, "y")
+				wantRefusal := func(rec *recorder.Recorder, room string, pos int, want error) {
+					give(rec, room, pos, pos, "y")
 					if err := rec.Close(r.soon()); !errors.Is(err, want) {
 						r.Errorf("position %d again: got %v, want %v", pos, err, want)
 					}
 				}
+				wantRefusal(r.recorder("recorder"), "r", 45, recorder.ErrConflict)
+				jumper := r.recorder("recorder")
+				give(jumper, "jumps", 1, 50, "x")
+				give(jumper, "jumps", 60, 70, "y")
+				wantRefusal(jumper, "jumps", 55, recorder.ErrInGap)
 				for pos, want := range map[history.Pos]history.Pos{15: 0, 16: 16, 40: 32, 47: 41, 49: 48, 59: 48, 63: 60, 70: 64} { // a later run begins with one
 					if got := Must(r.reader.Checkpoint(r.soon(), "r", "a", pos)).Pos; got != want {
 						r.Errorf("the checkpoint before %d is at %d, want %d", pos, got, want)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	. "example.com/splitpoint/internal/base/expect"
 )
 
 // crowdedKinds are for schedules in which records expire, and disks have little room or none.
@@ -15,16 +13,6 @@ var crowdedKinds = []kind{
 }
 
 func TestCrowdedSchedules(t *testing.T) { runSchedules(t, firstCrowded-1+*firstSeed) }
-
-// beginsInsideAGap is run by the test of its open bug, and not with its family.
-const beginsInsideAGap = firstCrowded + 10
-
-func TestOpenBugARunThatBeginsInsideAGapIsSaved(t *testing.T) {
-	OpenBug(t, "run-that-begins-inside-a-gap-is-dropped")
-	if o := runApart(t, beginsInsideAGap); len(o.Violations) > 0 {
-		t.Error(o.Violations)
-	}
-}
 
 // newCrowdedSchedule takes an expiring schedule of another family, of which the first two are late tails and repeats.
 // Its disks are so crowded that nodes gather blocks, and for a time they are full.
@@ -45,7 +33,8 @@ func newCrowdedSchedule(seed uint64) *schedule {
 	if s.add(random, &crowdedKinds[0]); random.IntN(2) == 0 { // as files come due
 		s.faults[len(s.faults)-1].at += shortRetention
 	}
-	// A lone copy that lapses on a spare, or that another recorder then repeats, meets an open bug that has a test of its own.
+	// A lone copy that lapses on a spare meets an open bug that has a test of its own.
+	// One that another recorder then repeats gets ErrExpired, which the check of repeats takes for no excuse.
 	if isRepeated := s.faults[0].kind == &meetingKinds[1]; len(s.serverNames) > 2 && s.nodes == 3 && !isRepeated {
 		s.add(random, &crowdedKinds[1])
 	}

@@ -17,7 +17,7 @@ var (
 	ErrErased       = source.ErrErased
 	ErrExpired      = errors.New("the log has expired past it, so it can be neither kept nor compared")
 	ErrFenced       = errors.New("another recorder writes the log too, so it is forked")
-	ErrInGap        = errors.New("it lies in a gap that is already recorded, and can't be filled afterwards")
+	ErrInGap        = errors.New("it lies in a gap that is already recorded, which only a new opening of the log can fill")
 	ErrInvalid      = errors.New("invalid record")
 	ErrNoCut        = errors.New("a snapshot needs State.Cut, or else Options.TrackCuts and a log that was given every event since its start or a Restore")
 	ErrNoRestore    = errors.New("the log was opened again and given no Restore, so a fault near that place may get no verdict: call Log.Restore whenever a replica is loaded")

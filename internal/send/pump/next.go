@@ -108,7 +108,7 @@ func nextWriting(s *situation) action {
 	case s.owesNews:
 		return doTell // before the records that rest on it
 	case s.rejoins && s.wrote:
-		return doRenew // only a gap that a run begins with can be filled
+		return doRenew // nodes of earlier releases fill only a gap that a run begins with
 	case s.rejoins:
 		return doKeepRun
 	case s.unread:
