@@ -159,7 +159,7 @@ Four models that had made none of these changes read the other checks that v0.7 
 | --- | --- | --- |
 | `TestAPassTakesSpareTimeUntilItIsBehind` | It lacks the crowded case of the test that it replaced, and doesn't bound CPU. | As read |
 | The simulation's `ErrExpired` | Any old unacknowledged record of a replica excuses it, whatever the position. | As read |
-| The crowded schedules | They leave out lone copies beside repeats, which [an open bug](bugs/expired-repeat-is-passed-in-silence.md) fails. | Only that bug's test covers it. |
+| The crowded schedules | They leave out lone copies beside repeats, which [a bug](bugs/expired-repeat-is-passed-in-silence.md) failed. | Only that bug's test covers it. |
 | `TestASilentNodeCostsAFleetWithARegistryOneWait` | 600 ms, where it was 100. A wait is justified, but nothing forbids the old bound. | **Still looser.** It is the cost of [a fix](bugs/server-that-one-node-knows-is-passed-over.md). |
 | The script of [rows that are deleted after a seal](bugs/rows-deleted-after-a-seal-let-a-held-room-agree.md) | It no longer covers rows that are deleted after a seal has failed. | A test pins that as a limit. |
 | The refill beside a drained node | It dropped the case in which that node stays on. | As read |

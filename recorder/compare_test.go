@@ -41,7 +41,7 @@ func TestExpiredPositionsAreNotAcknowledged(t *testing.T) {
 	}{
 		"nothing else is given":   {10, 0, 5, recorder.ErrExpired},
 		"new positions follow":    {10, 12, 12, recorder.ErrExpired},
-		"equal positions follow":  {5, 12, 12, nil},
+		"equal positions follow":  {5, 12, 12, recorder.ErrExpired},
 		"they are the last given": {5, 0, 5, recorder.ErrExpired},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -15,14 +15,14 @@ var (
 	// another recorder had written to it. All is saved, but the log is forked there.
 	ErrFenced = pump.ErrFenced
 	// ErrExpired says that the log had expired past some records' place, so they aren't acknowledged. The log goes on.
-	// Positions that are given again get no error if a later one proves equal to what is saved.
+	// Positions that are given again get it too, since nothing shows that they were saved the first time.
 	ErrExpired = pump.ErrExpired
 
 	// The errors below end a log. Recorder.Log opens it anew.
 
 	// ErrConflict says that a position was given again with other content.
 	ErrConflict = pump.ErrConflict
-	// ErrInGap says that a position was given after a later one had made it a gap.
+	// ErrInGap says that a position in a gap was given after a later one, in one opening of its log. A new opening can fill it.
 	ErrInGap = pump.ErrInGap
 	// ErrErased says that the cluster has erased the room. Its records are dropped, and no later run can save any.
 	ErrErased = pump.ErrErased

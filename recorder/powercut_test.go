@@ -2,6 +2,7 @@ package recorder_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -50,6 +51,41 @@ func TestEntriesThatOutliveTheirHeadKeepTheirPlace(t *testing.T) {
 				w.expect("r", "1-25 silent")
 			})
 		})
+	}
+}
+
+// A kill leaves the file with some of the newest pages, and not those before. A stranger sends that, and then comes one who has the memory.
+func TestATornFileLeavesNoGapThatItsMemoryCouldHaveFilled(t *testing.T) {
+	for name, nth := range map[string]func(int) *recorder.Event{"automatic positions": counted, "positions by number": event} {
+		for _, torn := range []int{0, 2} { // among the sectors of its entries
+			t.Run(fmt.Sprint(name, torn), func(t *testing.T) {
+				inWorld(t, 3, func(w *world) {
+					rec := w.start(recorder.Options{})
+					log := w.open(rec, "r")
+					w.must(errors.Join(log.Append(nth(1)), rec.Flush(w.soon())))
+					w.set(down, w.Map().Nodes...)
+					_, early := w.spoolFile()
+					for n := 2; n <= 100; n++ {
+						w.must(log.Append(nth(n)))
+					}
+					path, memory := w.spoolFile()
+					crash(rec)
+					var fresh []int
+					for at := 0; at < len(memory); at += sector {
+						if stream := memory[at]; stream%2 == 1 && at >= sector && at < 512*sector && (at >= len(early) || !bytes.Equal(early[at:][:sector], memory[at:][:sector])) {
+							fresh = append(fresh, at)
+						}
+					}
+					file := bytes.Clone(memory)
+					clear(file[fresh[torn]:][:sector])
+					w.must(os.WriteFile(path, file, 0o600))
+					w.sendSpool()
+					w.must(os.WriteFile(path, memory, 0o600))
+					w.sendSpool()
+					w.expect("r", "1-100 silent")
+				})
+			})
+		}
 	}
 }
 

@@ -12,4 +12,8 @@
 
 **Cost:** Deleting a killed recorder's file no longer discards what its memory holds.
 
-**Status: open in part.** The find's script still shows now and then: once in 70 runs on 98968dba, and once in 78 since. The neighbour then finds a stretch missing from the file and saves a gap there, which the segment's records can't fill afterwards. By reading, the kill came in the middle of a pass of the mirror, which writes blocks in the order of memory, and not of their streams. No fix was built. A stranger that can't see a segment could stop at the first hole in place of making a gap.
+**What was left.** The find's script still showed once in 70 runs. The neighbour found a stretch missing from the file, and saved a gap there which the segment's records couldn't fill afterwards. By reading, the kill came in the middle of a pass of the mirror, which writes blocks in the order of memory, and not of their streams.
+
+**Its fix.** A recorder that has only the file of an owner that was killed in this boot stops at such a tear, if that lies within a log's last 10 s. The run then only lacks its tail, which whoever has the segment can bring. `TestATornFileLeavesNoGapThatItsMemoryCouldHaveFilled` in `recorder` makes the tear by hand.
+
+**Its cost.** If the segment is gone too, the few records behind the tear are lost with it, as if the kill had come a pass earlier. Stopping at any hole was rejected: one bad sector would cost a whole backlog.

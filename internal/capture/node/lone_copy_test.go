@@ -68,9 +68,8 @@ func TestALoneCopyThatHasExpiredIsNotAcknowledged(t *testing.T) {
 	})
 }
 
-// The second recorder finds the later records the same, and so takes the expired ones for a mere repeat.
-func TestOpenBugARepeatOfAnExpiredRecordIsNotAcknowledgedInSilence(t *testing.T) {
-	OpenBug(t, "expired-repeat-is-passed-in-silence")
+// The second recorder finds the later records the same, which doesn't show that the expired ones were ever saved.
+func TestARepeatOfAnExpiredRecordIsNotAcknowledgedInSilence(t *testing.T) {
 	const retention = 2 * time.Minute
 	withCluster(t, 3, func(r *rig) {
 		r.retain(retention)

@@ -107,8 +107,8 @@ func (w *writer) compare(s *stream) error {
 	next := c.From + history.Pos(reply.Same)
 	if reply.Expired > 0 {
 		w.unread = max(w.unread, c.ends[reply.Expired-1])
-		suspected, passed := w.errorAt(c.From, c.tags[0], ErrExpired), receipt{offset: c.ends[reply.Expired-1], repeat: true}
-		p.post(func() { p.suspect(w, suspected, c.From+history.Pos(reply.Expired)-1) })
+		expired, passed := w.errorAt(c.From, c.tags[0], ErrExpired), receipt{offset: c.ends[reply.Expired-1], repeat: true}
+		p.post(func() { p.passExpired(w, expired, c.From+history.Pos(reply.Expired)-1) })
 		s.acknowledge(passed)
 	}
 	switch {

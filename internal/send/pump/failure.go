@@ -3,10 +3,8 @@ package pump
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/spool"
 )
@@ -114,38 +112,13 @@ func (p *pump) renew(w *writer, first history.Pos) {
 	p.resume(w)
 }
 
-// proofPatience is how long a host that is still running may give expired positions before it is told.
-const proofPatience = 5 * time.Second
-
-// suspect notes that expired positions were given, up to a last one. That is an error unless a
-// later one proves equal to what is saved, and so shows that the input is only sent again.
-func (p *pump) suspect(w *writer, err *Error, last history.Pos) {
-	known := w.adrift || p.suspects[w] != nil
-	w.adrift = last < w.found
-	if known {
-		return
-	}
-	p.suspects[w] = err
-	if p.recorder.options.Input == Complete {
-		return
-	}
-	p.running.Go(func() {
-		if wait.For(p.ctx, proofPatience) == nil {
-			p.post(func() {
-				if p.suspects[w] == err {
-					p.reportExpired(w)
-				}
-			})
-		}
-	})
-}
-
-// reportExpired gives up waiting for that proof.
-func (p *pump) reportExpired(w *writer) {
-	if err := p.suspects[w]; err != nil {
-		delete(p.suspects, w)
+// passExpired notes that expired positions were given, up to a last one. Nothing shows that they were ever saved, so the
+// host is told, once for each stretch.
+func (p *pump) passExpired(w *writer, err *Error, last history.Pos) {
+	if !w.adrift {
 		p.report(err)
 	}
+	w.adrift = last < w.found
 }
 
 // flaw is some records that had to be dropped.

@@ -57,6 +57,9 @@ func (p *pump) revive(q spool.Leftover, lane lane) {
 		w.ask(protocol.EpochPlus(w.epoch, q.ClockStep(p.link.Clock.Host)))
 	}
 	l.writer.lane = lane
+	if q.Newest != nil && q.MayBeTorn() {
+		l.writer.tornFrom = readEntry(q.Newest).stamp - protocol.MaxLag.Milliseconds()
+	}
 	if q.Cut {
 		report(fmt.Errorf("%w, and its last records of this log are lost", ErrSpoolDamaged))
 		p.recorder.lost.Add(l.last - max(l.passed, numberOf(q.Newest)))

@@ -21,6 +21,12 @@ type Leftover struct {
 	clock clockNote // its owner's, or zero
 }
 
+// MayBeTorn reports whether it was read from a file alone, whose owner may have been killed while it wrote that. Some of
+// the newest entries are then there without those before them. The segment has all, and may live on where we can't see it.
+func (q Leftover) MayBeTorn() bool {
+	return q.body.spool.segment == nil && q.numbers[closedCell] == 0 && q.clock.boot == ""
+}
+
 // Version is that of the queue's spool.
 func (q Leftover) Version() int { return int(q.body.spool.version) }
 

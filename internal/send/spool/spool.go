@@ -38,6 +38,8 @@
 //   - The disk is frozen as a recorder starts: `Open` waits a second. Records are then kept in memory, also
 //     through a kill, and saving begins two seconds later. A dead recorder's are sent once the disk answers,
 //     which `Flush` and `Close` wait for. On macOS `Open` waits for the disk.
+//   - It is killed, and one who can't see its memory sends the file: a log ends at the first hole in its last 10 s,
+//     so that a later recorder which has the memory can send the rest.
 //   - A part of the file is damaged, or can't be read: the records in and next to those 512-byte pages become
 //     a gap, and `OnError` is told. What names a log is kept twice. If both copies are lost, so are its
 //     records, and the file stays under the ending `.damaged`.
