@@ -14,7 +14,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/sweep"
+	"example.com/splitpoint/internal/debug/rulebook"
 )
 
 func newExpect(app *App) *cobra.Command {
@@ -65,7 +65,7 @@ With no flags, expect lists the cluster's expectations.`,
 		if err != nil {
 			return err
 		}
-		return c.print(sweep.InForce(stored, now))
+		return c.print(rulebook.InForce(stored, now))
 	}
 	return cmd
 }
@@ -108,7 +108,7 @@ func (c *expectCall) change(ctx context.Context, nodes *client.Client, stored pr
 	return stored.With(next), wait.For(ctx, protocol.ExpectationsLag)
 }
 
-func (c *expectCall) print(list []sweep.Expectation) error {
+func (c *expectCall) print(list []rulebook.Expectation) error {
 	rows := newRows(c.app.Stdout, c.asJSON, "BUILD", "PATH", "ROOMS", "UNTIL", "STATE")
 	for _, e := range list {
 		state := "in force"

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/debug/rulebook"
 	"example.com/splitpoint/internal/debug/sweep"
 )
 
@@ -51,7 +52,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	examiner := sweep.NewExaminer(nodes, nodes, options.Reducers, uint64(size.state))
-	expectations := sweep.NewExpectations(nodes)
+	expectations := rulebook.NewExpectations(nodes)
 	examiner.Expect(expectations)
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Prefix: nodes.Wire().View().Config().Prefix,

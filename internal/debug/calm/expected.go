@@ -171,7 +171,7 @@ func (c *comparison) holdWhole(l *lane, key uint64, use block.OutlineUse, before
 	}
 	found, left := c.outline.Hash(use.Before), c.outline.Hash(use.After)
 	settle := func(events tally, term, value uint64) uint64 {
-		return c.pointAt(l, key, tally{events.sum + mix(term), events.newest}, value).value
+		return c.pointAt(key, tally{events.sum + mix(term), events.newest}, value).value
 	}
 	if !x.differs && settle(after, ofAnyLog, left) != left {
 		x.differs, c.out.Doubt = true, ExpectedSplit

@@ -14,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/rulebook"
 	"example.com/splitpoint/internal/debug/sweep"
 )
 
@@ -154,7 +155,7 @@ type excerpt[Row any] struct {
 
 // expectation is one of the cluster's, with the rooms in which it explains a listed split.
 type expectation struct {
-	sweep.Expectation
+	rulebook.Expectation
 	Rooms int
 }
 

@@ -8,8 +8,6 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/report"
 )
@@ -125,16 +123,6 @@ func TestASplitStaysListedWhenTheExpectationBeforeItIsWithdrawn(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 	})
-}
-
-func TestTheNodesListOfExpectationsReplacesASweepersCopy(t *testing.T) {
-	m, now := &cluster.Map{Retention: time.Hour}, time.Now()
-	x := NewExpectations(nil)
-	x.take(protocol.Expectations{{Build: "v2", Path: "k", Latest: now.Unix()}}, true, m, now)
-	x.take(nil, false, m, now)
-	Equal(t, "rules while few nodes answer", len(x.Known("r")), 1)
-	x.take(nil, true, m, now) // as after a restore of all nodes
-	Equal(t, "rules once a quorum has none", len(x.Known("r")), 0)
 }
 
 func TestAFileWithNothingLeftInItKeepsNoRoomFromTheStream(t *testing.T) {

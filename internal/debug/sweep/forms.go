@@ -12,6 +12,7 @@ import (
 	"text/template"
 	"time"
 
+	"example.com/splitpoint/internal/base/jsontemplate"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
 )
@@ -159,7 +160,7 @@ func Template(document []byte) (Form, error) {
 		g, unlisted := groupsOf(findings)[0], CountUnlisted(findings)
 		cause := headline(g.Kind, g.Cause) + findings[0].Suspect.caveat() // a group has suspects alone, or none
 		start := &findings[slices.IndexFunc(findings, func(f Finding) bool { return f.Room == g.Room })]
-		return expand(value, execute, &templateData{
+		return jsontemplate.Expand(value, execute, &templateData{
 			Summary:  fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), cause) + andUnlisted(unlisted),
 			Readings: g.Readings, Unlisted: unlisted,
 			Command: pointers.command(start), Link: pointers.Link(start),
@@ -173,7 +174,7 @@ func Template(document []byte) (Form, error) {
 	// A mistake should show now, and not in an incident.
 	_, err := body([]Finding{{Cause: Cause{Builds: []string{""}, Paths: []string{""}}}}, Pointers{}, (*template.Template).Execute)
 	if err == nil {
-		_, err = body(sampleFindings(), Pointers{}, rehearse)
+		_, err = body(sampleFindings(), Pointers{}, jsontemplate.Rehearse)
 	}
 	return form, err
 }
@@ -188,25 +189,17 @@ func executeOrSummarize(t *template.Template, w io.Writer, data any) error {
 	return t.Execute(w, data)
 }
 
-func expand(value any, execute func(*template.Template, io.Writer, any) error, data *templateData) (_ any, err error) {
-	switch value := value.(type) {
-	case string:
-		var text strings.Builder
-		t, err := template.New("template").Parse(value)
-		if err == nil {
-			err = execute(t, &text, data)
-		}
-		return text.String(), err
-	case []any:
-		for i := 0; i < len(value) && err == nil; i++ {
-			value[i], err = expand(value[i], execute, data)
-		}
-	case map[string]any:
-		for name := range value {
-			if value[name], err = expand(value[name], execute, data); err != nil {
-				break
-			}
+// sampleFindings fills every field, and every list with more than a template would pick from.
+func sampleFindings() []Finding {
+	text := strings.Repeat("x", 1000)
+	list := slices.Repeat([]string{text}, 16)
+	findings := make([]Finding, len(list))
+	for i := range findings {
+		findings[i] = Finding{
+			Room: text, Incident: Incident{Kind: "order", ID: text, Replica: fmt.Sprint(text, i), Pos: 1}, With: text, Keys: list,
+			Suspect: &Suspicion{Kind: "order", Replica: text, Reason: "undecided"}, LastSoundCheck: &report.SoundCheck{Pos: 1, Time: time.Now()},
+			Healed: report.Healed, Time: time.Now(), Found: time.Now(), Cause: Cause{Group: text, Build: text, Builds: list, Payload: text, Paths: list, Readings: []report.Reading{"misapplied", report.OrDrift, report.OrReducer}},
 		}
 	}
-	return value, err
+	return findings
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/rulebook"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -158,7 +159,7 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 		return Summary{}, err
 	}
 	stored, now, _ := a.nodes.Expectations(ctx) // if too few nodes answer, the past is incomplete too
-	summary.Expectations = InForce(stored, now)
+	summary.Expectations = rulebook.InForce(stored, now)
 	past := summary.sortOutUnlisted(markKept(summary.Splits, kept), a.nodes.Map().Retention)
 	markExpected(past, summary.Expectations)
 	all := append(summary.Splits, past...) // a group has the payload's shape if its first finding has

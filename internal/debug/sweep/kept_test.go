@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/rulebook"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -86,7 +87,7 @@ func TestAnExpectationOnlyMarksAKeptIncident(t *testing.T) {
 		Equal(t, "its healing", past[0].Healed, report.Healed)
 		for build, isExpected := range map[string]bool{"v3": true, "v4": false} {
 			rows := slices.Clone(past)
-			markExpected(rows, []Expectation{{Rule: expected.Rule{Build: build, Path: "k"}}})
+			markExpected(rows, []rulebook.Expectation{{Rule: expected.Rule{Build: build, Path: "k"}}})
 			Equal(t, "expected of "+build, rows[0].Expected, isExpected)
 		}
 	}

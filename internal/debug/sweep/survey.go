@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/rulebook"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -53,7 +54,7 @@ type Summary struct {
 	Failing      []Failure `json:"failing"`
 	Sweepers     []Status  `json:"sweepers"` // those at work, by name
 	// Expectations are the cluster's, as far as the nodes that answered know them.
-	Expectations []Expectation `json:"expectations,omitempty"`
+	Expectations []rulebook.Expectation `json:"expectations,omitempty"`
 	// PastIncomplete says that too few nodes answered to list all the incidents that they keep.
 	PastIncomplete bool `json:"past_incomplete,omitempty"`
 

@@ -136,20 +136,28 @@ func (s *Sender) Shorten(l *Log, epoch uint64, from, to history.Pos) pack.Run {
 }
 
 // Shelver makes the blocks that a node would of a room's spans, if their recorders shortened them. The zero value is ready.
-type Shelver struct{ shorteners map[string]*short.Shortener }
+type Shelver struct {
+	shorteners map[runOfALog]*short.Shortener
+}
 
-// Block takes each log's spans in order.
+type runOfALog struct {
+	replica string
+	epoch   uint64
+}
+
+// Block takes each run's spans in order.
 func (s *Shelver) Block(room string, spans []history.Span) ([]byte, error) {
 	var batch short.Batch
 	numbers := map[string]int{}
 	for _, whole := range spans {
 		if s.shorteners == nil {
-			s.shorteners = map[string]*short.Shortener{}
+			s.shorteners = map[runOfALog]*short.Shortener{}
 		}
-		if s.shorteners[whole.Replica] == nil {
-			s.shorteners[whole.Replica] = new(short.Shortener)
+		run := runOfALog{whole.Replica, whole.Epoch}
+		if s.shorteners[run] == nil {
+			s.shorteners[run] = new(short.Shortener)
 		}
-		shortener, checkpoints := s.shorteners[whole.Replica], whole.Checkpoints
+		shortener, checkpoints := s.shorteners[run], whole.Checkpoints
 		span := short.Span{Replica: whole.Replica, Epoch: whole.Epoch, Gap: whole.Gap, First: whole.First(), Prev: whole.Prev, Chain: whole.Chain, Checkpoints: checkpoints}
 		for _, r := range whole.Records {
 			body, _ := history.SplitContent(shortener.Append(nil, r.Pos, r.AppendContent(nil), new(short.Scratch)))

@@ -1,34 +1,39 @@
-package sweep
+// Package jsontemplate expands the Go templates in the strings of a JSON value, one by one, so that no text can break out of its string.
+package jsontemplate
 
 import (
-	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"text/template"
 	"text/template/parse"
-	"time"
-
-	"example.com/splitpoint/internal/debug/report"
 )
 
-// sampleFindings fills every field, and every list with more than a template would pick from.
-func sampleFindings() []Finding {
-	text := strings.Repeat("x", 1000)
-	list := slices.Repeat([]string{text}, 16)
-	findings := make([]Finding, len(list))
-	for i := range findings {
-		findings[i] = Finding{
-			Room: text, Incident: Incident{Kind: "order", ID: text, Replica: fmt.Sprint(text, i), Pos: 1}, With: text, Keys: list,
-			Suspect: &Suspicion{Kind: "order", Replica: text, Reason: "undecided"}, LastSoundCheck: &report.SoundCheck{Pos: 1, Time: time.Now()},
-			Healed: report.Healed, Time: time.Now(), Found: time.Now(), Cause: Cause{Group: text, Build: text, Builds: list, Payload: text, Paths: list, Readings: []report.Reading{"misapplied", report.OrDrift, report.OrReducer}},
+// Expand takes a value as encoding/json has decoded it, and changes it in place.
+func Expand(value any, execute func(*template.Template, io.Writer, any) error, data any) (_ any, err error) {
+	switch value := value.(type) {
+	case string:
+		var text strings.Builder
+		t, err := template.New("template").Parse(value)
+		if err == nil {
+			err = execute(t, &text, data)
+		}
+		return text.String(), err
+	case []any:
+		for i := 0; i < len(value) && err == nil; i++ {
+			value[i], err = Expand(value[i], execute, data)
+		}
+	case map[string]any:
+		for name := range value {
+			if value[name], err = Expand(value[name], execute, data); err != nil {
+				break
+			}
 		}
 	}
-	return findings
+	return value, err
 }
 
-// rehearse executes every branch of a template, which it spoils. Go checks a field's name only when it comes to it.
-func rehearse(t *template.Template, w io.Writer, data any) error {
+// Rehearse executes every branch of a template, which it spoils. Go checks a field's name only when it comes to it.
+func Rehearse(t *template.Template, w io.Writer, data any) error {
 	for _, part := range t.Templates() {
 		takeAllBranches(part.Root)
 	}
