@@ -21,9 +21,18 @@ const gatherShare = 8
 // errEnough ends a scan early.
 var errEnough = errors.New("enough")
 
+// ampleRoom is how much more must be free than all the blocks take, for a disk that others have crowded to need no gathering.
+const ampleRoom = 1 << 30
+
+// isShortOfRoom reports whether the disk is crowded, and what gathering could free would matter.
+func (s *Store) isShortOfRoom() bool {
+	left, _ := s.space.Left()
+	return s.space.Crowded() && left < bytesOf(s.shelf.list())+ampleRoom
+}
+
 // gather goes on for about as long as expiry can wait.
 func (s *Store) gather() error {
-	for began := time.Now(); s.space.Crowded() && time.Since(began) < expireEvery; {
+	for began := time.Now(); s.isShortOfRoom() && time.Since(began) < expireEvery; {
 		progressed, err := s.gatherSome()
 		if err == nil && progressed {
 			err = s.reclaim()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/internal/capture/store/index"
@@ -28,30 +29,53 @@ type namedRoom struct {
 	Room
 }
 
-// isOutOfStep reports whether a block lacks one of its room's logs, or has them up to other times, or in unequal parts.
-func (s *Store) isOutOfStep(data []byte) (room namedRoom, _ bool, err error) {
-	var heading block.Heading
-	if heading.ReadBlock(data) != nil {
-		return room, false, nil //nolint:nilerr // that is for the scrub
+// isOutOfStep reports whether a block lacks one of the logs that its room had at the time, or has them up to other times, or
+// in unequal parts, and so holds few copies of each event. It then returns the runs that could have the other copies.
+func (s *Store) isOutOfStep(data []byte) (found namedRoom, _ bool, err error) {
+	b, unreadable := block.Open(data)
+	if unreadable != nil || len(b.Extents) == 0 {
+		return found, false, nil //nolint:nilerr // that is for the scrub
 	}
-	room.name = heading.Room
-	if room.Room, err = s.summary(room.name); err != nil {
-		return room, false, err
+	longest := gatheredPeriods * s.shelf.period.Load() * int64(time.Second)
+	found.name = b.Room
+	found.Room, err = s.readPart(found.name, func(r *room) Room { return r.runsReaching(b.Extents[0].LastTime - 2*longest) })
+	if err != nil {
+		return found, false, err
 	}
-	fewest, most, earliest, latest := math.MaxInt, 0, int64(math.MaxInt64), int64(math.MinInt64)
-	for _, log := range room.Logs {
-		if !slices.ContainsFunc(log.Runs, func(r Run) bool { return len(r.Extents) > 0 }) {
-			continue
-		}
+	from := sync.OnceValue(func() int64 {
+		first, _, _ := timesOf(b)
+		return first - int64(sameMoment)
+	})
+	logs, all, fewest, most, earliest, latest := 0, 0, math.MaxInt, 0, int64(math.MaxInt64), int64(math.MinInt64)
+	for _, log := range found.Logs {
 		records, until := 0, int64(math.MinInt64)
-		for i := range heading.Extents {
-			if e := &heading.Extents[i]; e.Replica == log.Replica {
+		for i := range b.Extents {
+			if e := &b.Extents[i]; e.Replica == log.Replica {
 				records, until = records+e.Len(), max(until, e.MaxTime)
 			}
 		}
-		fewest, most, earliest, latest = min(fewest, records), max(most, records), min(earliest, until), max(latest, until)
+		// If a log has yet to get this far, its own block will be found out of step.
+		if records > 0 || slices.ContainsFunc(log.Runs, func(r Run) bool { return r.reaches(from()) }) {
+			logs, all = logs+1, all+records
+			fewest, most, earliest, latest = min(fewest, records), max(most, records), min(earliest, until), max(latest, until)
+		}
 	}
-	return room, most > 0 && (fewest < most*3/4 || fewest == 0 || secondOf(latest) > secondOf(earliest)+1), nil
+	isUneven := fewest < most*3/4 || fewest == 0 || secondOf(latest) > secondOf(earliest)+1
+	return found, most > 0 && isUneven && 4*all < 3*logs*b.Events(), nil
+}
+
+// reaches reports whether the last record that is held is of some time or later.
+func (h *Holding) reaches(time int64) bool { return h.last() != nil && h.last().Time >= time }
+
+// runsReaching is a locked room's summary, without the runs that ended before some time.
+func (r *room) runsReaching(time int64) Room {
+	var runs []run
+	for i := range r.runs {
+		if r.runs[i].held.reaches(time) {
+			runs = append(runs, r.runs[i])
+		}
+	}
+	return new(RoomMemory).summarize(runs)
 }
 
 // timedBlock is one with the first and the last of its records' times, in milliseconds.
@@ -93,7 +117,7 @@ func (g *gathering) around(room namedRoom, from, to int64, seen map[location]boo
 	var places []location
 	for _, log := range room.Logs {
 		for _, run := range log.Runs {
-			if len(run.Extents) == 0 {
+			if !run.reaches(from * 1e6) {
 				continue
 			}
 			err := s.entries(RunID{room.name, log.Replica, run.Epoch}, run.Expired, index.NotBefore(first), func(e entry) bool {

@@ -109,3 +109,41 @@ func TestGatheringLosesNothingAndExpiresNothingEarly(t *testing.T) {
 		})
 	}
 }
+
+func TestLogsThatHaveEndedPutNoBlockOutOfStep(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, logs := openOn(t, crowdedDisk()), replicasOf("r", 1, 100)
+		for ended := range 50 {
+			put(t, s, packtest.NewKeyedLog("r", fmt.Sprint("ended", ended), 1, 10).Run(1, 1, 10))
+		}
+		shelve := func(from, to history.Pos, logs ...*packtest.Log) (isOutOfStep bool) {
+			for _, l := range logs {
+				put(t, s, l.Run(1, from, to))
+			}
+			Check(s.Flush(t.Context()))
+			entries := entriesOf(s, logs[0])
+			_, isOutOfStep, err := s.isOutOfStep(Must(s.shelf.get(nil, entries[len(entries)-1].at)).Data)
+			return Must(isOutOfStep, err)
+		}
+		shelve(1, 20, logs...)
+		Equal(t, "a block of all that go on", shelve(21, 60, logs...), false)
+		shelve(61, 100, logs[0])
+		Equal(t, "one that follows another log's", shelve(61, 100, logs[1]), true)
+	})
+}
+
+func TestNothingIsGatheredWhileFarMoreIsFreeThanTheBlocksTake(t *testing.T) {
+	for free, isGathered := range map[uint64]bool{50 << 30: false, 500 << 20: true} {
+		bubble(t, func(t *testing.T) {
+			fs := vfs.NewMem()
+			fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 5 * free})
+			s, logs := openOn(t, fs), replicasOf("r", 1, 100)
+			for _, l := range logs {
+				put(t, s, l.Run(1, 1, 100))
+				Check(s.Flush(t.Context()))
+			}
+			time.Sleep(3 * expireEvery)
+			Equal(t, "the logs share a block", entriesOf(s, logs[0])[0].at == entriesOf(s, logs[1])[0].at, isGathered)
+		})
+	}
+}
