@@ -172,6 +172,9 @@ func (s *search) seekPastDrifts(all bool) error {
 	if d.seekByIndex(all) {
 		return nil
 	}
+	if !all {
+		s.seekPastNearDrifts(longRunUp)
+	}
 	for reading := 0; reading == 0 || reading == 1 && len(d.drifts) > 0; reading++ {
 		d.unfound = s.stateHashes(all)
 		if len(d.unfound) == 0 {

@@ -22,8 +22,13 @@ func (in *inquiry) mayHasten(places []history.Place) bool {
 	if in.needsEverySplit {
 		return false
 	}
-	early := func(at history.Place) bool { return at.Pos < in.lasting || in.extent.At(at) == nil }
-	return in.lasting > 0 && len(places) > 0 && !slices.ContainsFunc(places, early)
+	early := func(at history.Place) bool { return at.Pos < in.lasting }
+	return in.lasting > 0 && len(places) > 0 && !slices.ContainsFunc(places, early) && in.isOnRecord(places)
+}
+
+// isOnRecord reports whether each place of a frontier lies in a life. That before a log's opening restore doesn't.
+func (in *inquiry) isOnRecord(places []history.Place) bool {
+	return !slices.ContainsFunc(places, func(at history.Place) bool { return in.extent.At(at) == nil })
 }
 
 // hasteFrom returns the frontier of a pass that has just been bound, or nil if it makes no haste.

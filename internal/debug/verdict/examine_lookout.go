@@ -62,7 +62,7 @@ func (l *lookout) review() error {
 		return l.goBack()
 	case l.careful != nil:
 		l.lasting = lasted
-	case len(lasted) > 0 && l.hasMatchedPastLastLook():
+	case len(lasted) > 0 && l.hasMatchedPastLastLook() && l.in.isOnRecord(l.p.Frontier()):
 		l.careful, l.lasting = l.p.Clone(), lasted
 		l.p.MakeHaste()
 		l.frontier = l.in.hasteFrom(l.p)

@@ -23,10 +23,11 @@ func TestAnOrdinaryRoomIsAnsweredFromItsMarks(t *testing.T) {
 	t.Parallel()
 	const phase = 1000
 	for want, fault := range map[string]func(a, b *actor){
-		"agree":      func(a, b *actor) {},
-		"misapplied": func(a, b *actor) { b.botch(a.make("k+1"), "k+2") },
-		"drift on b": func(a, b *actor) { b.secretly("k+7") },
-		"skipped":    func(a, b *actor) { a.make("k+1") },
+		"agree":          func(a, b *actor) {},
+		"misapplied":     func(a, b *actor) { b.botch(a.make("k+1"), "k+2") },
+		"drift on b":     func(a, b *actor) { b.secretly("k+7") },
+		"drift on b [k]": func(a, b *actor) { b.takeOver(a, "k+7") },
+		"skipped":        func(a, b *actor) { a.make("k+1") },
 	} {
 		// The logs open with restores at different cuts. Then a is deployed as a2, and b resyncs from it.
 		p, a, b := newPlay()
@@ -66,6 +67,7 @@ func TestAnOddRoomIsExaminedAfresh(t *testing.T) {
 		}
 		run(100, "k+1", a, b)
 		b.takeOver(a, "k+7")
+		delete(b.records[len(b.records)-1]["restore"].(object), "from")
 		run(100, "k+1", a, b)
 
 		src, q := p.capture(), verdict.Query{Reducer: p.reducer()}
@@ -82,6 +84,6 @@ func TestAnOddRoomIsExaminedAfresh(t *testing.T) {
 		Equal(t, "it names the loader", strings.HasPrefix(gist(swept), "drift on b [k]"), true)
 		Equal(t, "the sweeper's share", swept.Background, report.Background{})
 		Equal(t, "the pass began again, in rounds", starts > 1, inRounds)
-		Equal(t, "a note says why", slices.Contains(swept.Notes, "a restore differs from its source, so the history was examined afresh"), true)
+		Equal(t, "a note says why", slices.Contains(swept.Notes, `replica "b" loaded a snapshot that fits none of its possible sources`+", so the history was examined afresh"), true)
 	}
 }

@@ -13,3 +13,7 @@ func TestWhereOwnHashesMeetDoesNotChooseAmongConcurrentDrifts(t *testing.T) {
 func TestTheOrderInWhichLanesBeginDoesNotChangeTheAnswer(t *testing.T) {
 	wantNoWrongAnswer(t, "a_snapshot_that_is_spoiled_on_the_way", 130000321, aspects["merged"])
 }
+
+func TestALongPassMakesNoHasteFromBeforeAnOpeningRestore(t *testing.T) {
+	wantNoWrongAnswer(t, "each_migrates_in_its_own_time_one_of_them_wrongly", 5000627, pacedAspects["late"])
+}
