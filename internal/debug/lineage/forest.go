@@ -62,6 +62,8 @@ type Life struct {
 	cut     *history.Cut // the restore's
 	uses    useIndex     // under Forest.recalling
 	tree    tree
+
+	mayHaveCopies bool // some life has been attached to it, so that its own link may close a circle
 }
 
 // tree places a life among those of its root, so that no question walks a lineage of thousands.

@@ -92,9 +92,5 @@ func (r *lister) holdListingToLastRecords() error {
 	if len(news) == 0 {
 		return nil
 	}
-	ends, err := r.ReadEnds()
-	if err == nil {
-		r.Healer.HoldToLastRecords(ends, r.listed.Splits, news)
-	}
-	return err
+	return r.Healer.HoldToLastRecords(r.listed.Splits, news)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -25,41 +24,67 @@ const (
 
 // lists is the last list of each log.
 type lists struct {
-	x     *scope.Extent
-	lasts []*lineage.Life // the last life of each log
+	x       *scope.Extent
+	listers []*lineage.Life // the last life of each log that has a list
+	running []*lineage.Life // those of listers whose logs run
 	// agree says that each list names just the compared replicas, so that their order doesn't matter.
 	agree bool
-	// latest has those of lasts whose lists count, the furthest first. It is empty if they agree.
+	// latest has those of listers whose lists count, the furthest first. It is empty if they agree.
 	latest []*lineage.Life
 }
 
 func readLists(x *scope.Extent) (*lists, error) {
 	all := &lists{x: x, agree: true}
+	lasts := make([]*lineage.Life, 0, len(x.Room.Logs))
 	for _, l := range x.Room.Logs {
-		if lives := x.Forest.Of(l.Replica); len(lives) > 0 {
-			all.lasts = append(all.lasts, lives[len(lives)-1])
-			all.agree = all.agree && (len(l.Members) == 0 || slices.Equal(slices.Sorted(slices.Values(l.Members)), x.Replicas))
+		lives := x.Forest.Of(l.Replica)
+		if len(lives) == 0 {
+			continue
 		}
+		last := lives[len(lives)-1]
+		if lasts = append(lasts, last); len(l.Members) == 0 {
+			continue
+		}
+		if all.listers = append(all.listers, last); l.Running {
+			all.running = append(all.running, last)
+		}
+		all.agree = all.agree && slices.Equal(slices.Sorted(slices.Values(l.Members)), x.Replicas)
 	}
 	if all.agree {
 		return all, nil
 	}
-	if err := wait.Each(all.lasts, (*lineage.Life).Measure); err != nil {
+	if err := lineage.MeasureAll(lasts); err != nil {
 		return nil, err
 	}
-	for _, life := range all.lasts {
-		if len(life.Log.Members) > 0 && !all.hasMovedAway(life) {
-			all.latest = append(all.latest, life)
-		}
-	}
-	slices.SortStableFunc(all.latest, func(a, b *lineage.Life) int { return cmp.Compare(b.Reach, a.Reach) })
+	all.findLatest()
 	return all, nil
 }
+
+// findLatest leaves out the list of a log that has ended in a move, by the word of another that has gone as far and hasn't.
+func (all *lists) findLatest() {
+	var moved, unmoved []*lineage.Life
+	for _, life := range all.listers {
+		if life.Log.Ended() && slices.ContainsFunc(life.Copies, (*lineage.Life).TakesOver) {
+			moved = append(moved, life)
+		} else {
+			unmoved = append(unmoved, life)
+		}
+	}
+	slices.SortFunc(unmoved, furthestFirst)
+	moved = slices.DeleteFunc(moved, func(life *lineage.Life) bool {
+		i := slices.IndexFunc(unmoved, func(other *lineage.Life) bool { return !slices.Contains(other.Log.Members, life.Log.Replica) })
+		return i >= 0 && unmoved[i].Reach >= life.Reach
+	})
+	all.latest = slices.Concat(unmoved, moved)
+	slices.SortFunc(all.latest, furthestFirst)
+}
+
+func furthestFirst(a, b *lineage.Life) int { return cmp.Compare(b.Reach, a.Reach) }
 
 // of returns what the others say of a log's replica, for a range that stops at some position of it.
 func (all *lists) of(l *timeline.Log, stop history.Pos) listing {
 	if all.agree {
-		if slices.ContainsFunc(all.lasts, func(other *lineage.Life) bool { return other.Log != l && len(other.Log.Members) > 0 }) {
+		if slices.ContainsFunc(all.listers, func(other *lineage.Life) bool { return other.Log != l }) {
 			return listed
 		}
 		return unsaid
@@ -70,8 +95,11 @@ func (all *lists) of(l *timeline.Log, stop history.Pos) listing {
 	}
 	word, furthest := unsaid, uint64(0)
 	for _, other := range all.latest {
+		if word != unsaid && other.Reach < furthest {
+			break
+		}
 		switch {
-		case word != unsaid && other.Reach < furthest, other.Log == l:
+		case other.Log == l:
 		case slices.Contains(other.Log.Members, l.Replica):
 			return listed
 		default:
@@ -91,9 +119,8 @@ func (all *lists) of(l *timeline.Log, stop history.Pos) listing {
 // Theirs are then the latest lists, also in a room that has had no event since.
 func (all *lists) isOutlived(life *lineage.Life) bool {
 	successors := 0
-	for _, other := range all.lasts {
+	for _, other := range all.running {
 		switch {
-		case !other.Log.Running || len(other.Log.Members) == 0:
 		case slices.Contains(other.Log.Members, life.Log.Replica):
 			return false
 		case other.Reach >= life.Reach:
@@ -101,17 +128,6 @@ func (all *lists) isOutlived(life *lineage.Life) bool {
 		}
 	}
 	return life.Log.Unwritten() && successors >= 2
-}
-
-// hasMovedAway reports whether a log has ended in a move, by the word of another that has gone as far and hasn't.
-func (all *lists) hasMovedAway(life *lineage.Life) bool {
-	moved := func(life *lineage.Life) bool {
-		return life.Log.Ended() && slices.ContainsFunc(life.Copies, (*lineage.Life).TakesOver)
-	}
-	return moved(life) && slices.ContainsFunc(all.lasts, func(other *lineage.Life) bool {
-		omitsIt := len(other.Log.Members) > 0 && !slices.Contains(other.Log.Members, life.Log.Replica)
-		return omitsIt && other.Reach >= life.Reach && !moved(other)
-	})
 }
 
 // StaysListed reports whether the others' latest lists still have a log's replica, wherever the range ends.
