@@ -56,7 +56,7 @@ func (n *Node) followRoom(request *protocol.FollowRequest, memory *store.RoomMem
 	}
 	areRetiredSame := true
 	if retired := request.TakeRetired(); retired != nil {
-		room, areRetiredSame = holdings.WithoutRetired(room, retired)
+		room, areRetiredSame = holdings.Omission{Retired: retired}.Apply(room)
 	}
 	if !areRetiredSame || len(room.Logs) != len(request.Logs) {
 		return nil

@@ -69,7 +69,9 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 		}
 		switch {
 		case isOfOneRoom && request.Retired != nil:
-			reply.Rooms[i], reply.IsShort, err = n.rooms.HoldingWithout(room, request.Retired)
+			wasRestored := len(n.wear.Restore().Standing()) > 0 // which bears on the room if any of its records is older
+			omission := holdings.Omission{Retired: request.Retired, By: request.RetiredBy, OnlyExpired: wasRestored}
+			reply.Rooms[i], reply.IsShort, err = n.rooms.HoldingWithout(room, omission)
 		case since == protocol.LastRuns && only != nil:
 			isHome := n.view.Map().IsHome(cluster.PartitionOf(room), n.name)
 			if reply.Rooms[i], since, err = n.rooms.HoldingToOpen(protocol.LogID{Room: room, Replica: *only}, isHome); since > 0 {
@@ -84,6 +86,9 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 		budget -= holdings.SizeOf(reply.Rooms[i])
 	}
 	if isOfOneRoom {
+		if reply.IsShort {
+			reply.Arrivals = slices.DeleteFunc(reply.Arrivals, func(a protocol.Arrival) bool { return holdings.FindLog(reply.Rooms[0], a.Replica).Runs == nil })
+		}
 		reply.Founded = n.compareFounding(request.Founded)
 		reply.WriteOffs = slices.Concat(reply.WriteOffs, n.restores(reply.Rooms[0]))
 	}

@@ -98,3 +98,66 @@ func TestAReaderThatKnowsTheRetiredLogsSeesWhatANewOneDoes(t *testing.T) {
 		}
 	})
 }
+
+// withClosedPods is withRetiredPods, for logs that still have their records.
+func withClosedPods(t *testing.T, pods int, test func(*rig)) {
+	withCluster(t, 5, func(r *rig) {
+		var replicas []string
+		for n := range pods {
+			replicas = append(replicas, pod(n))
+		}
+		r.visitAs(replicas...)
+		r.awaitWhole()
+		test(r)
+	})
+}
+
+func TestALaterHeadCostsNoMoreAtTenTimesTheClosedLogs(t *testing.T) {
+	cost := func(pods int) (read int64) {
+		withClosedPods(t, pods, func(r *rig) {
+			Must(r.reader.Head(r.soon(), "r"))
+			r.visitAs("pod-new")
+			time.Sleep(time.Second) // so that the last answers are in
+			before := r.reader.BytesRead()
+			Equal(t, "logs in the next head", len(Must(r.reader.Head(r.soon(), "r")).Logs), pods+1)
+			time.Sleep(time.Second)
+			read = r.reader.BytesRead() - before
+		})
+		return read
+	}
+	if few, many := cost(30), cost(300); many > few+few/5 {
+		t.Errorf("a head takes %d bytes with 30 closed logs, and %d with 300", few, many)
+	}
+}
+
+func TestAReaderThatKnowsTheClosedLogsSeesALateRunOfOne(t *testing.T) {
+	withClosedPods(t, 25, func(r *rig) {
+		// This run is older than all that follow, and reaches no node until the reader knows those.
+		late := r.recorder("late")
+		r.cut("late", r.names()...)
+		for _, replica := range []string{pod(3), "pod-unheard"} {
+			Check(Must(late.Log("r", replica)).Append(&recorder.Event{ID: history.ID{Origin: "late", Seq: 1}, Payload: []byte("1")}))
+		}
+		time.Sleep(5 * time.Second)
+		r.visitAs(pod(3), pod(4))
+		known := sequelsOf(Must(r.reader.Head(r.soon(), "r")))
+		r.heal()
+		Check(late.Close(r.soon()))
+
+		_, err := source.Follow(r.soon(), r.reader, "r", known)
+		Equal(t, "following tells of the change", errors.Is(err, source.ErrNotPlain), true)
+		logs := r.logsBy(r.reader)
+		Equal(t, "the logs, and the records of one", []int{len(logs), int(logs[3].End)}, []int{26, 3})
+		Equal(t, "logs", logs, r.logsBy(r.client(r.admin)))
+	})
+}
+
+func TestAReaderThatKnowsTheClosedLogsSeesThemExpire(t *testing.T) {
+	withClosedPods(t, 25, func(r *rig) {
+		for range 8 {
+			Equal(t, "logs", r.logsBy(r.reader), r.logsBy(r.client(r.admin)))
+			time.Sleep(retention / 5)
+		}
+		Equal(t, "the first log's expired records", r.logsBy(r.reader)[0].Expired, history.Pos(1))
+	})
+}

@@ -54,7 +54,7 @@ func (c *Client) renew(ctx context.Context, renewals []protocol.LogClaim) (isAll
 }
 
 func (c *Client) lookAtLog(ctx context.Context, id protocol.LogID) (*view, *succession.Log, error) {
-	v, err := c.look(ctx, id.Room, whole)
+	v, err := c.lookAfresh(ctx, id.Room, whole)
 	if err != nil {
 		return nil, nil, err
 	}

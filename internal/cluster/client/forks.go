@@ -14,12 +14,21 @@ const forkWait, forkRest = 3 * patience, 10 * patience
 // look is find, but has the forks that it shows saved first, so that every later look shows them too.
 // One that the nodes can't save is no less real, and is shown all the same.
 func (c *Client) look(ctx context.Context, room string, want level) (*view, error) {
-	v, err := c.find(ctx, room, want)
+	return c.lookBeyond(ctx, room, want, c.knownRetirees(room))
+}
+
+// lookAfresh is look for a caller that goes by which nodes hold what. So no log is taken from an earlier view.
+func (c *Client) lookAfresh(ctx context.Context, room string, want level) (*view, error) {
+	return c.lookBeyond(ctx, room, want, nil)
+}
+
+func (c *Client) lookBeyond(ctx context.Context, room string, want level, known *retirees) (*view, error) {
+	v, err := c.find(ctx, room, want, known)
 	if err != nil || len(c.unsavedForks(v)) == 0 || time.Now().UnixNano() < c.forksRest.Load() {
 		return v, err
 	}
 	if c.haveForksSaved(ctx, room) == nil {
-		v, err = c.find(ctx, room, want) // the claims change the logs' epochs
+		v, err = c.find(ctx, room, want, nil) // the claims change the logs' epochs
 	}
 	if err == nil && ctx.Err() == nil && len(c.unsavedForks(v)) > 0 {
 		c.forksRest.Store(time.Now().Add(forkRest).UnixNano())
@@ -39,7 +48,7 @@ func (c *Client) haveForksSaved(ctx context.Context, room string) error {
 
 // SaveForks is a node's part in protocol.SaveForks.
 func (c *Client) SaveForks(ctx context.Context, room string) error {
-	v, err := c.find(ctx, room, everyone)
+	v, err := c.find(ctx, room, everyone, nil)
 	if err != nil {
 		return err
 	}

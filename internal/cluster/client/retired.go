@@ -2,8 +2,11 @@ package client
 
 import (
 	"slices"
-	"strings"
+	"sort"
+	"sync"
+	"time"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/source"
@@ -12,47 +15,78 @@ import (
 // retirees are a room's retired logs, as one poll has found them. Later views
 // share them, for as long as every node that answers holds them as one did then.
 type retirees struct {
-	protocol.Retired
-	logs    []*succession.Log
-	version uint64 // of the map under which their copies were found
+	logs        []*succession.Log
+	describe    func() *protocol.Retired
+	others      int    // logs that the room had
+	by          uint64 // as protocol.HeadRequest.RetiredBy
+	someExpired bool
+	version     uint64 // of the map under which their copies were found
+
+	arrivals map[string][]protocol.Arrival // by replica
+	heardAt  time.Time                     // after the nodes had told of those
 }
 
-// findRetirees takes a view's logs and the answers that made them. It returns nil where most logs aren't retired.
-func findRetirees(logs []*succession.Log, answers []succession.Answer, version uint64) *retirees {
-	if !slices.ContainsFunc(logs, (*succession.Log).IsRetired) {
+const (
+	// leastRetirees is how many logs with records are worth a poll that may have to be made again.
+	leastRetirees = 16
+	// mostNewLogs is how many a room may gain before its retirees are found anew.
+	mostNewLogs = 64
+)
+
+// findRetirees returns nil where most of a view's logs aren't retired.
+func findRetirees(v *view, m *cluster.Map) *retirees {
+	isRetired := (*succession.Log).IsSpent
+	isEarly := m.Level >= protocol.EarlyRetirementLevel && len(v.logs) >= leastRetirees
+	if isEarly {
+		isRetired = (*succession.Log).IsRetired
+	} else if !slices.ContainsFunc(v.logs, isRetired) {
 		return nil
 	}
-	r := &retirees{version: version}
-	for _, log := range logs {
-		if log.IsRetired() {
-			r.logs = append(r.logs, log)
-		} else {
-			r.Except = append(r.Except, log.Replica)
+	r, retired := &retirees{version: m.Version, arrivals: v.arrivals, heardAt: time.Now()}, new(protocol.Retired)
+	for _, log := range v.logs {
+		if !isRetired(log) {
+			retired.Except = append(retired.Except, log.Replica)
+			continue
+		}
+		r.logs = append(r.logs, log)
+		r.someExpired = r.someExpired || slices.ContainsFunc(log.Runs, func(run *succession.Run) bool { return run.ExpiredAnywhere() > 0 })
+		if isEarly {
+			r.by = max(r.by, log.Newest().Epoch)
 		}
 	}
-	if len(r.logs) < len(r.Except) {
+	if r.others = len(retired.Except); len(r.logs) < r.others {
 		return nil
 	}
-	for _, answer := range answers {
-		own, spares := r.digest(answer.Logs)
-		r.Digests = append(r.Digests, own, spares)
-	}
-	slices.Sort(r.Digests)
-	r.Digests = slices.Compact(r.Digests)
+	answers := v.answers
+	r.describe = sync.OnceValue(func() *protocol.Retired {
+		for _, answer := range answers {
+			own, spares := digestAllBut(retired.Except, answer.Logs)
+			retired.Digests = append(retired.Digests, own, spares)
+		}
+		slices.Sort(retired.Digests)
+		retired.Digests, answers = slices.Compact(retired.Digests), nil
+		return retired
+	})
 	return r
 }
 
-// digest also returns that of a spare with the same claims, since none may have answered.
-func (r *retirees) digest(held []protocol.Log) (own, spares uint64) {
+// digestAllBut also returns the digest of a spare with the same claims, since none may have answered.
+func digestAllBut(except []string, held []protocol.Log) (own, spares uint64) {
+	var claim []byte
 	for _, log := range held {
-		if _, isInUse := slices.BinarySearch(r.Except, log.Replica); isInUse {
+		if _, isInUse := slices.BinarySearch(except, log.Replica); isInUse {
 			continue
 		}
 		for i := range log.Runs {
 			run := &log.Runs[i]
-			claim := protocol.EncodeClaim(run.Claim)
-			own += protocol.DigestRun(log.Replica, run.Claim.Epoch, claim, run.Expired)
-			spares += protocol.DigestRun(log.Replica, run.Claim.Epoch, claim, 0)
+			claim = protocol.AppendClaim(claim[:0], &run.Claim)
+			ofRun := protocol.DigestRun(log.Replica, run.Claim.Epoch, claim, run.Expired)
+			own, spares = own+ofRun, spares+protocol.DigestRun(log.Replica, run.Claim.Epoch, claim, 0)
+			for _, e := range run.Extents {
+				if e.From <= e.To {
+					own += protocol.DigestExtent(ofRun, e.From, e.To, e.Gap, e.Chain)
+				}
+			}
 		}
 	}
 	return own, spares
@@ -63,16 +97,39 @@ func (c *Client) knownRetirees(room string) *retirees {
 	v, _ := c.views.Peek(room)
 	if v == nil || v.retirees == nil || !c.Map().PlacesAs(v.retirees.version) {
 		return nil
+	} else if len(v.logs)-len(v.retirees.logs) > v.retirees.others+mostNewLogs {
+		return nil
 	}
 	c.views.Get(room) // so that it outlasts the views that are cheap to take again
 	return v.retirees
 }
 
+// includeAny reports whether one of some logs is among them. A node that lacked it may since have got a newer run.
+func (r *retirees) includeAny(logs []*succession.Log) bool {
+	return slices.ContainsFunc(logs, func(l *succession.Log) bool { return succession.Find(r.logs, l.Replica) != nil })
+}
+
 // among returns the retired logs and the others, in order.
 func (r *retirees) among(others []*succession.Log) []*succession.Log {
-	logs := slices.Concat(r.logs, others)
-	slices.SortFunc(logs, func(a, b *succession.Log) int { return strings.Compare(a.Replica, b.Replica) })
-	return logs
+	logs, left := make([]*succession.Log, 0, len(r.logs)+len(others)), r.logs
+	for _, other := range others {
+		before := sort.Search(len(left), func(i int) bool { return left[i].Replica > other.Replica })
+		logs, left = append(append(logs, left[:before]...), other), left[before:]
+	}
+	return append(logs, left...)
+}
+
+// arrivalsOf returns what the nodes have said of a log. Of a retired one they said it only once, so that is longer ago by now.
+func (v *view) arrivalsOf(l *succession.Log) []protocol.Arrival {
+	r := v.retirees
+	if told := v.arrivals[l.Replica]; r == nil || told != nil || r.arrivals[l.Replica] == nil || succession.Find(r.logs, l.Replica) != l {
+		return told
+	}
+	arrivals := slices.Clone(r.arrivals[l.Replica])
+	for i := range arrivals {
+		arrivals[i].Ago += max(v.asked.Sub(r.heardAt), 0)
+	}
+	return arrivals
 }
 
 // othersIn returns the indexes of the sequels that aren't of retired logs.

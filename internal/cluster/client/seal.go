@@ -96,7 +96,7 @@ func (c *Client) LastGone(ctx context.Context, id protocol.LogID) (protocol.Sess
 
 // wholeLog returns a log with all that is saved of it, and whatever else the nodes that answer have.
 func (c *Client) wholeLog(ctx context.Context, id protocol.LogID, want level) (*succession.Log, error) {
-	v, err := c.look(ctx, id.Room, want)
+	v, err := c.lookAfresh(ctx, id.Room, want)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (c *Client) wholeLog(ctx context.Context, id protocol.LogID, want level) (*
 
 // OpenLogs lists the replicas of a room whose logs a session holds open.
 func (c *Client) OpenLogs(ctx context.Context, room string, session protocol.Session) (replicas []string, err error) {
-	v, err := c.look(ctx, room, whole)
+	v, err := c.lookAfresh(ctx, room, whole)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ import (
 func (c *Client) begin(ctx context.Context, v *view, o *protocol.Opening) (protocol.Opened, error) {
 	log, heard, partial := v.logs[0], v.level, o.Follows != 0
 	widen := func(want level) error {
-		wider, err := c.look(ctx, v.room, want)
+		wider, err := c.lookAfresh(ctx, v.room, want)
 		if err != nil {
 			return err
 		}

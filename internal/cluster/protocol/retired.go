@@ -1,29 +1,44 @@
 package protocol
 
 import (
+	"encoding/binary"
+
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 )
 
-// A log is retired once all its runs have closed and all its records have expired. Where replicas are named
+// A log is retired once all its runs have closed, and the nodes agree on what they hold of it. Where replicas are named
 // after their pods, each deploy adds some. A reader that has heard of them asks only whether they are as they were.
 
-// RetiredLevel is the level from which all nodes take Retired in a FollowRequest.
-const RetiredLevel cluster.Level = 1
+const (
+	// RetiredLevel is the level from which all nodes take Retired in a FollowRequest.
+	RetiredLevel cluster.Level = 1
+	// EarlyRetirementLevel is the one from which they take a log for retired while it still has records.
+	EarlyRetirementLevel cluster.Level = 4
+)
 
 // Retired stands for all of a room's logs but some.
 type Retired struct {
 	_      struct{} `cbor:",toarray"`
 	Except []string // in order
-	// Digests are the sums of DigestRun over the others' runs, as any node has held those. A spare has only their claims.
+	// Digests are the sums of DigestRun and DigestExtent over the others' runs, as any node has held those. A spare has only their claims.
 	Digests []uint64
 }
 
-// DigestRun is for a run of which a node has no record. The claim is as EncodeClaim gives it.
+// DigestRun covers all of a run but its records. The claim is as EncodeClaim gives it.
 func DigestRun(replica string, epoch uint64, claim []byte, expired history.Pos) uint64 {
 	return xxh3.HashSeed(claim, xxh3.HashStringSeed(replica, epoch)+uint64(expired))
+}
+
+// DigestExtent covers some of the records of a run, given its DigestRun. The chain hash stands for all that they hold.
+func DigestExtent(run uint64, from, to history.Pos, gap uint64, chain history.ChainHash) uint64 {
+	var place [24]byte
+	binary.LittleEndian.PutUint64(place[0:], uint64(from))
+	binary.LittleEndian.PutUint64(place[8:], uint64(to))
+	binary.LittleEndian.PutUint64(place[16:], gap)
+	return xxh3.HashSeed(chain[:], xxh3.HashSeed(place[:], run))
 }
 
 // LeaveOutRetired says that the request names all logs but the retired. Their digests go last, as bookmarks with no replica.

@@ -6,8 +6,21 @@ import (
 	"example.com/splitpoint/history"
 )
 
-// IsRetired reports whether all of a settled log's runs have closed, and all its records have expired on every node.
+// IsRetired reports whether all of a settled log's runs have closed, and the nodes that have answered leave nothing open about it.
 func (l *Log) IsRetired() bool {
+	isWhole := l.End > 0 && l.End == l.Tip.Pos && len(l.unsure) == 0 && len(l.broken) == 0 && len(l.Holes()) == 0 && len(l.ForkClaims()) == 0
+	return l.IsSpent() || isWhole && !slices.ContainsFunc(l.Runs, (*Run).mayChange)
+}
+
+// mayChange is also true while only some of the nodes have expired its records.
+func (r *Run) mayChange() bool {
+	expired := r.ExpiredAnywhere()
+	keepsMore := func(c Copy) bool { return len(c.Held) > 0 && c.Expired < expired }
+	return !r.Closed || len(r.damaged) > 0 || slices.ContainsFunc(r.Copies, keepsMore)
+}
+
+// IsSpent reports whether all of a settled log's runs have closed, and all its records have expired on every node.
+func (l *Log) IsSpent() bool {
 	hasExpired := l.Expired > 0 && l.Expired >= l.End
 	return hasExpired && len(l.unsure) == 0 && !slices.ContainsFunc(l.Runs, (*Run).lingers)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -17,14 +18,41 @@ type pause struct {
 	from, until int64
 }
 
-// WrittenOff is source.Log.WrittenOff, for one of a room's logs: the places of those of its pauses that meet a lapse.
-func (l *Log) WrittenOff(room []*Log, writeOffs []protocol.WriteOff) (places []source.WriteOff) {
-	if len(writeOffs) == 0 {
+// Lapses are the times that recorders were written off for, as they bear on one room.
+type Lapses struct {
+	writeOffs []protocol.WriteOff
+	uses      []use // in order of epoch
+}
+
+// use is a run's opening, and the last record of that run or any that was opened before it.
+type use struct {
+	opened time.Time
+	last   int64
+}
+
+// NewLapses takes all of the room's logs.
+func NewLapses(room []*Log, writeOffs []protocol.WriteOff) *Lapses {
+	all := &Lapses{writeOffs: writeOffs}
+	for i := 0; i < len(room) && len(writeOffs) > 0; i++ {
+		for _, r := range room[i].Runs {
+			all.uses = append(all.uses, use{protocol.TimeOf(r.Epoch), r.lastRecord()})
+		}
+	}
+	slices.SortFunc(all.uses, func(x, y use) int { return x.opened.Compare(y.opened) })
+	for i := 1; i < len(all.uses); i++ {
+		all.uses[i].last = max(all.uses[i].last, all.uses[i-1].last)
+	}
+	return all
+}
+
+// WrittenOff is source.Log.WrittenOff, for one of the room's logs: the places of those of its pauses that meet a lapse.
+func (all *Lapses) WrittenOff(l *Log) (places []source.WriteOff) {
+	if len(all.writeOffs) == 0 {
 		return nil
 	}
-	for _, p := range l.pauses(room) {
+	for _, p := range l.pauses(all.uses) {
 		place, met := source.WriteOff{Pos: p.pos}, false
-		for _, w := range writeOffs {
+		for _, w := range all.writeOffs {
 			// A first snapshot may be of a session of which a restore of all nodes has left nothing.
 			mayBeOlder := w.Restored && p.pos == 1 && l.opensWithRestore()
 			if w.Accounted || p.from > w.Through && !mayBeOlder || p.until < w.From-clockSlack.Microseconds() {
@@ -67,7 +95,7 @@ func (l *Log) opensWithRestore() bool {
 
 // pauses lists those before each run with automatic positions, and the one after a log that has no writer.
 // Before a run whose host numbers its positions, a gap would show what is lost.
-func (l *Log) pauses(room []*Log) (pauses []pause) {
+func (l *Log) pauses(room []use) (pauses []pause) {
 	var lastUse int64 // zero if the run before has expired
 	for _, p := range l.Pieces {
 		if r := p.Run; r.counts() && p.From == r.start()+1+p.Move.By && p.From > l.Expired {
@@ -87,17 +115,14 @@ func (l *Log) pauses(room []*Log) (pauses []pause) {
 
 // pauseBefore returns the pause that a run ended. Before a log's first, the replica may have had another
 // name, so that counts from the last use of the room's earlier runs. A new room has had no pause.
-func (r *Run) pauseBefore(pos history.Pos, lastUse int64, room []*Log) pause {
+func (r *Run) pauseBefore(pos history.Pos, lastUse int64, room []use) pause {
 	opened := protocol.TimeOf(r.Epoch)
 	if pos > 1 {
 		return pause{pos, lastUse, opened.UnixMicro()}
 	}
-	for _, l := range room {
-		for _, earlier := range l.Runs {
-			if opened.Sub(protocol.TimeOf(earlier.Epoch)) > protocol.MaxLag { // or else the two loaded the room together
-				lastUse = max(lastUse, earlier.lastRecord())
-			}
-		}
+	// Runs that were opened within MaxLag loaded the room together.
+	if earlier := sort.Search(len(room), func(i int) bool { return opened.Sub(room[i].opened) <= protocol.MaxLag }); earlier > 0 {
+		lastUse = max(lastUse, room[earlier-1].last)
 	}
 	return pause{pos, min(cmp.Or(lastUse, opened.UnixMicro()), opened.UnixMicro()), opened.UnixMicro()}
 }
