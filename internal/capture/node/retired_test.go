@@ -155,7 +155,13 @@ func TestAReaderThatKnowsTheClosedLogsSeesALateRunOfOne(t *testing.T) {
 func TestAReaderThatKnowsTheClosedLogsSeesThemExpire(t *testing.T) {
 	withClosedPods(t, 25, func(r *rig) {
 		for range 8 {
-			Equal(t, "logs", r.logsBy(r.reader), r.logsBy(r.client(r.admin)))
+			known, anew := r.logsBy(r.reader), r.logsBy(r.client(r.admin))
+			for i, log := range known { // nodes forget when an idle room's records came
+				if anew[i].Idle-time.Second <= log.Idle && log.Idle <= time.Since(log.Time) {
+					known[i].Idle = anew[i].Idle
+				}
+			}
+			Equal(t, "logs", known, anew)
 			time.Sleep(retention / 5)
 		}
 		Equal(t, "the first log's expired records", r.logsBy(r.reader)[0].Expired, history.Pos(1))

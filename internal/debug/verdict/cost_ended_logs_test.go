@@ -198,7 +198,7 @@ func askOfPods(t *testing.T, moves int, how podMove) map[string]int {
 
 func TestNoVisitOrPageReadsTheLogsThatARoomOnceHad(t *testing.T) {
 	for name, how := range podMoves {
-		if name == "with healed splits" || name == "with no from" || name == "after a crash" || name == "from a peer" {
+		if name == "with healed splits" { // each of those is read again
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
