@@ -224,7 +224,7 @@ func (x *Extent) endAtStops(until source.Bound) error {
 				x.Live = append(x.Live, l.Replica)
 			}
 		}
-		for _, life := range x.Of(l.Replica) {
+		for _, life := range x.In(l.Log) {
 			if pos, inside := l.stopIn(life); inside {
 				life.Compared = true
 				life.Need(pos)
@@ -237,7 +237,7 @@ func (x *Extent) endAtStops(until source.Bound) error {
 		}
 	}
 	for _, l := range x.Logs {
-		lives := slices.DeleteFunc(slices.Clone(x.Of(l.Replica)), func(life *lineage.Life) bool { return !life.Compared })
+		lives := slices.DeleteFunc(slices.Clone(x.In(l.Log)), func(life *lineage.Life) bool { return !life.Compared })
 		for i, life := range lives {
 			pos, _ := l.stopIn(life)
 			e, err := x.Roster.EndAt(life, pos, i == len(lives)-1)
@@ -263,7 +263,7 @@ func (x *Extent) endAtStops(until source.Bound) error {
 
 // awaitsMore reports whether what a live log has yet to flush may bear on the range: it may lie in it, or be a parent that comes late.
 func (x *Extent) awaitsMore(l *ComparedLog) (bool, error) {
-	lives := x.Of(l.Replica)
+	lives := x.In(l.Log)
 	if open := l.Part.Open || l.Part.AtCut; open || len(lives) == 0 {
 		return open, nil
 	}

@@ -35,7 +35,7 @@ type Forest struct {
 	// Recalled remembers by key the answers of Left that were costly, and may be given those of an earlier forest.
 	Recalled map[string][]Recollection
 
-	logs      map[string][]*Life
+	byLog     [][]*Life // by Log.Index
 	recalling sync.Mutex
 	searched  history.Pos // the records that searches have read or been spared, less what indexes have cost; under recalling
 	states    []*State    // that StateAt has kept, oldest first
@@ -96,7 +96,7 @@ func (f *Forest) plant() {
 	}
 }
 
-// Grow builds the forest. Known links, from Links, save it the reading. A link
+// Grow builds the forest. Known links, in the order of Links, save it the reading. A link
 // that is new or has changed gets the given version.
 func Grow(room *timeline.Room, known []Link, version uint64) (*Forest, error) {
 	return grow(room, known, version, true)
@@ -107,41 +107,81 @@ func Grow(room *timeline.Room, known []Link, version uint64) (*Forest, error) {
 func Trace(room *timeline.Room) (*Forest, error) { return grow(room, nil, 0, false) }
 
 func grow(room *timeline.Room, known []Link, version uint64, sized bool) (*Forest, error) {
-	f := &Forest{Room: room, Recalled: map[string][]Recollection{}, logs: map[string][]*Life{}}
-	links := make(map[history.Place]Link, len(known))
-	for _, link := range known {
-		if log, err := room.Log(link.Begins.Replica); !link.AtFloor || err == nil && log.Expired == link.Begins.Pos {
-			links[link.Begins] = link
-		}
-	}
-	for _, log := range room.Logs {
-		lives, err := livesOf(log, links)
-		if err != nil {
-			return nil, err
-		}
-		for _, life := range lives {
-			f.logs[log.Replica] = append(f.logs[log.Replica], &Life{Life: life, Link: Link{Begins: history.Place{Replica: log.Replica, Pos: life.Base}}})
-		}
-		f.Lives = append(f.Lives, f.logs[log.Replica]...)
-	}
-	if err := f.link(links, version, sized); err != nil {
+	f := &Forest{Room: room, Recalled: map[string][]Recollection{}, byLog: make([][]*Life, len(room.Logs))}
+	stored, err := f.findLives(known)
+	if err != nil {
+		return nil, err
+	} else if err := f.link(stored, version, sized); err != nil {
 		return nil, err
 	}
-	for _, life := range f.Lives {
-		life.keepVersion(links[life.Begins])
-		if life.Source != nil {
+	for i, life := range f.Lives {
+		if life.keepVersion(stored[i]); life.Source != nil {
 			life.Source.Copies = append(life.Source.Copies, life)
 		}
 	}
 	for _, life := range f.Lives {
-		slices.SortStableFunc(life.Copies, func(x, y *Life) int { return cmp.Compare(x.From.Pos, y.From.Pos) })
+		if len(life.Copies) > 1 {
+			slices.SortStableFunc(life.Copies, func(x, y *Life) int { return cmp.Compare(x.From.Pos, y.From.Pos) })
+		}
 	}
 	f.plant()
 	return f, nil
 }
 
+// findLives returns the known link of each, or nil. It goes through the logs and the links side by side.
+func (f *Forest) findLives(known []Link) (stored []*Link, _ error) {
+	all, ends := make([]*timeline.Life, 0, max(len(known), len(f.Room.Logs))+1), make([]int, len(f.Room.Logs))
+	stored = make([]*Link, 0, cap(all))
+	for i, log := range f.Room.Logs {
+		var own []Link
+		own, known = linksOf(log, known)
+		lives, err := livesOf(log, own)
+		if err != nil {
+			return nil, err
+		}
+		for _, life := range lives {
+			for len(own) > 0 && own[0].Begins.Pos < life.Base {
+				own = own[1:]
+			}
+			if stored = append(stored, nil); len(own) > 0 && own[0].Begins.Pos == life.Base {
+				stored[len(stored)-1] = &own[0]
+			}
+		}
+		all = append(all, lives...)
+		ends[i] = len(all)
+	}
+	lives := make([]Life, len(all))
+	f.Lives = make([]*Life, len(all))
+	for i, life := range all {
+		lives[i].Life, lives[i].Begins, f.Lives[i] = life, history.Place{Replica: life.Log.Replica, Pos: life.Base}, &lives[i]
+	}
+	first := 0
+	for i, end := range ends {
+		f.byLog[i], first = f.Lives[first:end:end], end
+	}
+	return stored, nil
+}
+
+// linksOf takes a log's links from those of it and later logs. It leaves out one that is of another floor.
+func linksOf(log *timeline.Log, known []Link) (own, later []Link) {
+	for len(known) > 0 && known[0].Begins.Replica < log.Replica {
+		known = known[1:]
+	}
+	count := 0
+	for count < len(known) && known[count].Begins.Replica == log.Replica {
+		count++
+	}
+	own, later = known[:count], known[count:]
+	for i := range own {
+		if own[i].AtFloor && own[i].Begins.Pos != log.Expired {
+			return slices.DeleteFunc(slices.Clone(own), func(link Link) bool { return link.AtFloor && link.Begins.Pos != log.Expired }), later
+		}
+	}
+	return own, later
+}
+
 // livesOf also begins a life at the check which says where a replica stands after a gap.
-func livesOf(log *timeline.Log, known map[history.Place]Link) ([]*timeline.Life, error) {
+func livesOf(log *timeline.Log, known []Link) ([]*timeline.Life, error) {
 	lives, restores := log.Lives(log.End), len(log.Restores)
 	for _, life := range lives {
 		if life.End == life.Base || !life.FollowsGap() { // asking would take a read for each log that has expired whole
@@ -161,11 +201,9 @@ func livesOf(log *timeline.Log, known map[history.Place]Link) ([]*timeline.Life,
 	return log.Lives(log.End), nil
 }
 
-func firstCut(life *timeline.Life, known map[history.Place]Link) (history.Pos, error) {
-	for at := range known {
-		if at.Replica == life.Log.Replica && at.Pos > life.Base && at.Pos <= life.End {
-			return at.Pos, nil
-		}
+func firstCut(life *timeline.Life, known []Link) (history.Pos, error) {
+	if i := sort.Search(len(known), func(i int) bool { return known[i].Begins.Pos > life.Base }); i < len(known) && known[i].Begins.Pos <= life.End {
+		return known[i].Begins.Pos, nil
 	}
 	if life.End-life.Base > history.DefaultInterval { // a shorter one is read sooner than its cut
 		if last, err := life.Last(); err != nil || last.Gapped {
@@ -183,11 +221,26 @@ func firstCut(life *timeline.Life, known map[history.Place]Link) (history.Pos, e
 }
 
 // Of returns a replica's lives, in order.
-func (f *Forest) Of(replica string) []*Life { return f.logs[replica] }
+func (f *Forest) Of(replica string) []*Life {
+	if l := f.Room.Find(replica); l != nil {
+		return f.In(l)
+	}
+	return nil
+}
+
+// In is Of, for one of the room's own logs.
+func (f *Forest) In(l *timeline.Log) []*Life {
+	if l.Room != f.Room {
+		return f.Of(l.Replica)
+	} else if f.byLog == nil {
+		return nil
+	}
+	return f.byLog[l.Index]
+}
 
 // At returns the life that holds a place or begins just after it, or nil.
 func (f *Forest) At(at history.Place) *Life {
-	lives := f.logs[at.Replica]
+	lives := f.Of(at.Replica)
 	i := sort.Search(len(lives), func(i int) bool { return lives[i].End >= at.Pos })
 	if i == len(lives) || lives[i].Base > at.Pos {
 		return nil
@@ -205,12 +258,7 @@ func (f *Forest) Entry(at history.Place) (*timeline.Entry, error) {
 }
 
 // Log finds a replica's log.
-func (f *Forest) Log(replica string) (*timeline.Log, error) {
-	if lives := f.logs[replica]; len(lives) > 0 {
-		return lives[0].Log, nil
-	}
-	return f.Room.Log(replica)
-}
+func (f *Forest) Log(replica string) (*timeline.Log, error) { return f.Room.Log(replica) }
 
 // Need has a query read a life through a position, and with it all that it rests on.
 func (life *Life) Need(through history.Pos) {
@@ -247,7 +295,7 @@ func (life *Life) Root() *Life {
 
 // Restarts reports whether the life only goes on from its replica's previous record.
 func (life *Life) Restarts() bool {
-	return life.Source != nil && life.From.Replica == life.Begins.Replica && life.From.Pos+1 == life.Base
+	return life.Source != nil && life.From.Pos+1 == life.Base && life.From.Replica == life.Begins.Replica
 }
 
 // Restart returns the life that only goes on from this one's last record, or nil.
@@ -356,6 +404,6 @@ func (f *Forest) HasExpired(at history.Place) bool {
 	if at.Replica == "" {
 		return false
 	}
-	l, err := f.Log(at.Replica)
-	return err != nil || l.Expired > 0 && at.Pos <= l.Expired
+	l := f.Room.Find(at.Replica)
+	return l == nil || l.Expired > 0 && at.Pos <= l.Expired
 }

@@ -17,12 +17,12 @@ func (life *Life) noteRereading() error {
 }
 
 // outgrows reports whether the life has a record that its stored link has waited for.
-func (life *Life) outgrows(stored Link) bool {
-	return stored.Rereads != 0 && life.End >= stored.Rereads
+func (life *Life) outgrows(stored *Link) bool {
+	return stored != nil && stored.Rereads != 0 && life.End >= stored.Rereads
 }
 
 // keepVersion spares the passes that rest on a stored link, if that was made anew and came out the same.
-func (life *Life) keepVersion(stored Link) {
+func (life *Life) keepVersion(stored *Link) {
 	if life.outgrows(stored) && stored.Awaits == life.Awaits && stored.From == life.From && stored.Attached == life.Attached {
 		life.Version = stored.Version
 	}

@@ -33,7 +33,7 @@ func (r *Roster) AtBound(ends []End) ([]End, error) {
 
 // standIn returns the life by which a replica is compared that begins past the range: the one that it loaded. Or else it returns nil.
 func (r *Roster) standIn(l *timeline.Log) *lineage.Life {
-	lives := r.x.Forest.Of(l.Replica)
+	lives := r.x.Forest.In(l)
 	if len(lives) == 0 || slices.ContainsFunc(lives, func(life *lineage.Life) bool { return life.Compared }) {
 		return nil
 	}
@@ -108,7 +108,7 @@ func (r *Roster) goesOnPastRange() (bool, error) {
 		return true, nil
 	}
 	for _, l := range r.x.Room.Logs {
-		if lives := r.x.Forest.Of(l.Replica); len(lives) > 0 && l.End > l.Expired && !r.x.Compares(l.Replica) {
+		if lives := r.x.Forest.In(l); len(lives) > 0 && l.End > l.Expired && !r.x.Compares(l.Replica) {
 			last := lives[len(lives)-1]
 			if pos, inside, err := r.x.Bounds.StopIn(last, last.End); !inside || pos < last.End || err != nil {
 				return err == nil, err
@@ -126,7 +126,7 @@ func (r *Roster) isReplaced(old *timeline.Log) (bool, error) {
 		return false, err
 	}
 	for _, l := range r.x.Room.Logs {
-		lives := r.x.Forest.Of(l.Replica)
+		lives := r.x.Forest.In(l)
 		bothList := len(old.Members) > 0 && len(l.Members) > 0
 		strangers := bothList && !slices.Contains(old.Members, l.Replica) && !slices.Contains(l.Members, old.Replica)
 		if l == old || len(lives) == 0 || !strangers || all.of(l, l.End) != listed {

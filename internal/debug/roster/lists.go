@@ -37,7 +37,7 @@ func readLists(x *scope.Extent) (*lists, error) {
 	all := &lists{x: x, agree: true}
 	lasts := make([]*lineage.Life, 0, len(x.Room.Logs))
 	for _, l := range x.Room.Logs {
-		lives := x.Forest.Of(l.Replica)
+		lives := x.Forest.In(l)
 		if len(lives) == 0 {
 			continue
 		}
@@ -89,7 +89,7 @@ func (all *lists) of(l *timeline.Log, stop history.Pos) listing {
 		}
 		return unsaid
 	}
-	lives := all.x.Forest.Of(l.Replica)
+	lives := all.x.Forest.In(l)
 	if stop == l.End && all.isOutlived(lives[len(lives)-1]) {
 		return dropped
 	}

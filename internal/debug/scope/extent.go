@@ -28,7 +28,10 @@ type Extent struct {
 }
 
 // Compares reports whether a replica is one of those that are compared.
-func (x *Extent) Compares(replica string) bool { return slices.Contains(x.Replicas, replica) }
+func (x *Extent) Compares(replica string) bool {
+	_, found := slices.BinarySearch(x.Replicas, replica)
+	return found
+}
 
 // Stop is where the range ends in a log, or else its end.
 func (x *Extent) Stop(l *timeline.Log) history.Pos {

@@ -16,7 +16,7 @@ type Life struct {
 	Start     Start
 	Replaced  bool // a restore follows, so End is final
 
-	base, final func() (*history.Progress, error)
+	base, final wait.Lazy[*history.Progress]
 }
 
 // Start is how a life began.
@@ -36,7 +36,7 @@ func (l *Log) Lives(end history.Pos) []*Life {
 		from, to history.Pos
 		start    Start
 	}
-	var edges []edge
+	edges := make([]edge, 0, 4)
 	for _, m := range l.Missing {
 		edges = append(edges, edge{m.From, cmp.Or(m.To, l.End), AfterGap})
 	}
@@ -46,26 +46,21 @@ func (l *Log) Lives(end history.Pos) []*Life {
 	slices.SortFunc(edges, func(x, y edge) int { return cmp.Compare(x.from, y.from) })
 
 	var lives []*Life
-	life := &Life{Log: l, Base: l.Expired}
+	base, start := l.Expired, Born
 	if l.Expired > 0 {
-		life.Start = AfterExpiry
+		start = AfterExpiry
 	}
 	for _, e := range edges {
 		if e.to <= l.Expired || e.from > end {
 			continue
 		}
-		life.End, life.Replaced = e.from-1, e.start == Restored
-		if life.End > life.Base || life.Start == Restored || life.Start == AfterExpiry {
-			lives = append(lives, life)
+		if e.from-1 > base || start == Restored || start == AfterExpiry {
+			lives = append(lives, &Life{Log: l, Base: base, End: e.from - 1, Start: start, Replaced: e.start == Restored})
 		}
-		life = &Life{Log: l, Base: e.to, Start: e.start}
+		base, start = e.to, e.start
 	}
-	if life.End = end; life.Base <= end {
-		lives = append(lives, life)
-	}
-	for _, life := range lives {
-		life.base = wait.Once(life.findBase)
-		life.final = wait.Once(func() (*history.Progress, error) { return l.ProgressAt(life.End) })
+	if base <= end {
+		lives = append(lives, &Life{Log: l, Base: base, End: end, Start: start})
 	}
 	return lives
 }
@@ -79,10 +74,12 @@ func (life *Life) FirstRecord() history.Pos {
 }
 
 // First returns the progress at Base. The caller must not change it.
-func (life *Life) First() (*history.Progress, error) { return life.base() }
+func (life *Life) First() (*history.Progress, error) { return life.base.Get(life.findBase) }
 
 // Last returns the progress at End. The caller must not change it.
-func (life *Life) Last() (*history.Progress, error) { return life.final() }
+func (life *Life) Last() (*history.Progress, error) {
+	return life.final.Get(func() (*history.Progress, error) { return life.Log.ProgressAt(life.End) })
+}
 
 // FollowsGap reports whether the life may have begun with events that its cut doesn't
 // show. A gap goes on hiding them after it has expired. An error is left to First's other callers.
