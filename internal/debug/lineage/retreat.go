@@ -74,7 +74,7 @@ func (u Unchanged) takeBack(room *timeline.Room, link *Link) (bool, error) {
 		return false, err
 	}
 	if link.ReachedAt > through {
-		link.Reach, link.ReachedAt = then.Cut.Filled().Size(), through
+		link.measureAt(then)
 	}
 	if link.Footing.Pos > through {
 		link.Footing = Footing{}
