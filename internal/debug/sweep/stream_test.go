@@ -296,12 +296,18 @@ func TestARoomThatTheStreamHasNotSeenIsVisitedWhileRecordsWaitInIt(t *testing.T)
 
 func TestABusyCalmRoomIsVisitedForItsMarks(t *testing.T) {
 	withStreams(t, func(w *world, rooms []string, _ func()) {
-		for range unmarkedRecords / 2 {
-			w.record(rooms[0], 0)
+		for _, c := range []struct {
+			after   time.Duration
+			records int
+		}{{0, 4096}, {busyWithin, 8192}} {
+			w.wantNoVisits(rooms, c.after)
+			for range c.records / 2 {
+				w.record(rooms[0], 0)
+			}
+			w.wantNoVisits(rooms[1:], blockEvery)
+			time.Sleep(2 * time.Second)
+			Equal(t, "events swept", w.room(rooms[0]).swept, w.room(rooms[0]).events)
 		}
-		w.wantNoVisits(rooms[1:], blockEvery)
-		time.Sleep(2 * time.Second)
-		Equal(t, "events swept", w.room(rooms[0]).swept, w.room(rooms[0]).events)
 	})
 }
 
