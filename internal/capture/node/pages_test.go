@@ -88,13 +88,10 @@ func TestHashesWithSavedPositionsWaitForNoFlush(t *testing.T) {
 		a.apply(2, 0)
 		b.apply(2, 50)
 		Check(home.Flush(p.soon()))
-		hashOf := func(s *tenure) string {
-			return s.ForPage(history.StateHash{}.After(&history.Record{Changes: []history.Change{{Key: "k", After: counterAt(0, s.count).Values["k"]}}}).String())
-		}
 		p.cut("home", "*")
 		p.takesUnder(100*time.Millisecond, "the page", func() {
 			asker := ask.Asker{Source: p.reader, OnCluster: true, Reducer: kv.Reducer{}}
-			v := Must(asker.Bisect(p.soon(), ask.Question{Room: "r", Hashes: []string{hashOf(a), hashOf(b)}}))
+			v := Must(asker.Bisect(p.soon(), ask.Question{Room: "r", Hashes: []string{a.ForPage(a.hash()), b.ForPage(b.hash())}}))
 			Equal(p.T, "its culprit", v.Culprit.Replica, "b")
 		})
 	})

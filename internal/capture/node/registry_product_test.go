@@ -39,7 +39,7 @@ func withProduct(t *testing.T, play func(*product)) {
 // requireRegistry gives all later servers one credential that says so, and lists no other.
 func (p *product) requireRegistry() {
 	p.strict = Must(p.admin.Authority.IssueLimited("servers", cluster.RoleRecorder, cluster.Limits{Registry: true}, p.admin.Map))
-	p.edit(func(m *cluster.Map) error { return m.Enrol(p.strict.Credential()) })
+	p.editAsAdmin(func(m *cluster.Map) error { return m.Enrol(p.strict.Credential()) })
 }
 
 func (p *product) credential(name string) *cluster.Config {
@@ -103,6 +103,10 @@ func (s *tenure) restore(snapshot stored) {
 
 func (s *tenure) snapshot() stored {
 	return stored{s.events, s.count, Must(s.Snapshot(counterAt(s.events, s.count)))}
+}
+
+func (s *tenure) hash() string {
+	return history.StateHash{}.After(&history.Record{Changes: []history.Change{{Key: "k", After: counterAt(0, s.count).Values["k"]}}}).String()
 }
 
 func (s *tenure) unload() stored {

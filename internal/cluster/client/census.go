@@ -82,6 +82,9 @@ func (s *census) hasMissedIt(session protocol.Session) bool {
 	return slices.Contains(s.owing.unregistered, session) || slices.ContainsFunc(s.owing.registered, func(e protocol.Enrolled) bool { return e.Session == session })
 }
 
+// ForeseeFlush implements source.Foreseer. The census was that.
+func (s *census) ForeseeFlush(ctx context.Context, _ string, _ []string) context.Context { return ctx }
+
 // FreshHead implements source.Source, for the moment of the census.
 func (s *census) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
 	anyVouchWillDo := time.Since(s.began) > protocol.MaxLag // one that makes a log live is from after the census
@@ -100,7 +103,7 @@ func (s *census) FreshHead(ctx context.Context, room string, replicas []string) 
 		}
 		fresh[session] = false
 	}
-	vouched := s.awaitFlushes(ctx, v, worthAWait)
+	vouched := s.awaitFlushes(ctx, v, worthAWait, nil)
 	for i, session := range worthAWait {
 		if fresh[session] = vouched[i]; !vouched[i] {
 			s.inVain.Store(session, true)

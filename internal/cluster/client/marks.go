@@ -14,6 +14,13 @@ import (
 
 // Mark implements source.Source.
 func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
+	if mark, isKnown := c.learnt(ctx, room).foreseenMark(ctx, key); isKnown && mark.Version >= atLeast {
+		return mark, nil
+	}
+	return c.fetchMark(ctx, room, key, atLeast)
+}
+
+func (c *Client) fetchMark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
 	m := c.Map()
 	unheard := m.Homes(cluster.PartitionOf(room))
 	ask := func(ctx context.Context, node *wire.Peer) (source.Mark, error) {
@@ -29,7 +36,7 @@ func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (so
 	var failures []error
 	for r := range askAll(ctx, c, cluster.Names(unheard), quorumTimeout, ask) {
 		if c.Map().PlacedSince() != m.PlacedSince() { // an answer has brought a map with other homes
-			return c.Mark(ctx, room, key, atLeast)
+			return c.fetchMark(ctx, room, key, atLeast)
 		}
 		if r.err != nil {
 			failures = append(failures, r.err)

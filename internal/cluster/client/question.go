@@ -19,8 +19,6 @@ import (
 const (
 	// A question keeps its first blocks, up to both of these. Any more are a scan's.
 	keptBlocks, keptBytes = 64, 4 << 20
-	// A question reads about endRecords at the end of each log, of which most rooms have at most mostEnds.
-	endRecords, mostEnds = 1024, 6
 	// recentView is how long a view is trusted to say whom a flush should ask.
 	recentView = 100 * time.Millisecond
 )
@@ -34,6 +32,8 @@ type learnt struct {
 	view    *view // that of its last head
 	viewAt  time.Time
 	flushed map[protocol.Session]bool // those that were asked for that head, and whether each has saved all
+
+	foreseen foreseen
 }
 
 func (c *Client) learnt(ctx context.Context, room string) *learnt {
@@ -100,23 +100,6 @@ func (l *learnt) blocksFor(needs []succession.Need) (chosen []fetched, rest []su
 	}
 	slices.Reverse(chosen)
 	return chosen, needs
-}
-
-// readEnds fetches the last records of some replicas, or with none of all, while a question that has read nothing waits for their flush.
-func (c *Client) readEnds(ctx context.Context, v *view, replicas []string) {
-	if l := c.learnt(ctx, v.room); l == nil || len(l.kept()) > 0 {
-		return
-	}
-	var ends []source.Range
-	for _, log := range v.logs {
-		from := max(log.Expired, log.End-min(log.End, endRecords)) + 1
-		if isAsked := len(replicas) == 0 || slices.Contains(replicas, log.Replica); isAsked && len(log.Open) > 0 && from <= log.End {
-			ends = append(ends, source.Range{Replica: log.Replica, From: from, To: log.End})
-		}
-	}
-	if needs, err := succession.Plan(v.logs, ends, false); err == nil && len(needs) > 0 && len(ends) <= mostEnds {
-		_, _, _ = c.fetch(ctx, v.room, needs) // whoever needs them meets the failure
-	}
 }
 
 // checkpoint is succession.Store.Checkpoint, if kept blocks have all the records that follow the answer.

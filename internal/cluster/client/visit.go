@@ -66,6 +66,9 @@ func (c *Client) atHand(ctx context.Context, room string) *learnt {
 func (s roomStore) nextBlocks(ctx context.Context, needs []succession.Need) ([]fetched, []succession.Need, error) {
 	kept := s.atHand(ctx, s.room)
 	blocks, rest := kept.blocksFor(needs)
+	if len(blocks) == 0 && kept.awaitReadsOf(ctx, needs[0]) {
+		blocks, rest = kept.blocksFor(needs)
+	}
 	if v := visitOf(ctx, s.room); v != nil && len(blocks) == 0 && areSmall(needs) && len(kept.kept()) < keptBlocks {
 		select {
 		case v.turn <- struct{}{}:

@@ -65,6 +65,18 @@ func Waited(ctx context.Context) time.Duration {
 	return w.total
 }
 
+// IsKeptWaiting reports whether the question is waiting, and has done so for some time in all.
+func IsKeptWaiting(ctx context.Context, least time.Duration) bool {
+	w, inQuestion := ctx.Value(waitsKey{}).(*waits)
+	if !inQuestion {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.count(0)
+	return w.underWay > 0 && w.total >= least
+}
+
 // Waits lists the question's waits that are over, in the order in which they began. One may lie within another.
 func Waits(ctx context.Context) []Wait {
 	w, inQuestion := ctx.Value(waitsKey{}).(*waits)

@@ -1,0 +1,29 @@
+# A page's trips in a row
+
+## The problem
+
+A busy node takes 10 ms over a call that does nothing, and several times that at its p99. So a page's time, apart from its process and its own work, is the number of calls that it makes one after another. `--timing --verbose` of 318 questions in a light day gave a mean of 8.2 for two hashes, 8.4 for a bare page and 5.1 for `--live`, besides connecting.
+
+## The changes
+
+Each only makes a call sooner, or leaves out one whose answer the question has. So a question does what a quicker machine could have done, and no rule of the verdict has changed.
+
+| What the trace showed | Change | Trips fewer |
+| --- | --- | --- |
+| A question whose file had an older map asked for its first head twice. Any `admin issue` outdates every file. | A poll that has had no answer goes on under a later map, if that has the same nodes and level, and moves no room. | 1, in every form |
+| After a flush came a head, and then a read of what it had brought. | The read goes beside the head, for whatever follows the last known records. | 1, in every form |
+| Two hashes: the verdict took a head and the marks after the search, and another head to check the places. | It goes by the search's head, the marks are fetched at the start, and the check goes by the last head. | 2 |
+| A bare page measured its range, and then began to flush. | Where the marks show no incident, the flush is certain, and begins at the first head. | 1 or 2 |
+| Its roll call listed all recorders, and then read the registry. | Where [rows tell of all newcomers](requiring-a-registry.md), the list is taken during the flush. So is the time to decode it, which grows with the fleet. | 1 |
+| A second reader's flush got its token only once the first one's logs were saved. | A recorder that is summoned echoes at once, with what is still behind, and again when that is saved. | 1 of the recorder's |
+| After a search that had waited 100 ms, the verdict began a glimpse, which is a second verdict, though nothing kept it waiting. | A glimpse needs a wait that is under way. | None, but half the work of such a page |
+
+A flush that was begun early belongs to one context, and serves once. Any other call for a fresh head, as at the end of a skip's grace, needs one from its own moment.
+
+`TestAPageMakesFewTripsInARow` counts them on a simulated clock, with a node silent and TLS as one: two hashes went from 8 to 4, `--live` from 6 to 4, and a bare page from 8 to 5.
+
+**The cost.** A flush that brings nothing still has its read, and a summoned recorder makes one more vouch to each node.
+
+## What failed
+
+**No collection for a small question.** A quarter of a small question's CPU goes to the collection that frees its huge pages for use. With the collector off until 16 MB, and no huge pages before that, page faults went from 2,200 to 4,000. Forty runs in turn took 66.7 and 66.0 ms of CPU, and a larger room 454 and 497.
