@@ -99,7 +99,24 @@ func readRoom(ctx context.Context, src source.Source, room string) (map[string][
 		}
 		unread[log.Replica] = held
 	}
-	return digests, readAll(ctx, src, room, unread, digests)
+	for {
+		err := readAll(ctx, src, room, unread, digests)
+		missing, _ := errors.AsType[*source.MissingError](err)
+		if missing == nil || !passExpired(unread, missing.Missing) {
+			return digests, err
+		}
+	}
+}
+
+// passExpired gives up the positions that have expired since the head, and reports whether there were any.
+// If they were too young for that, the comparison finds them lost.
+func passExpired(unread map[string]history.Positions, missing []source.Missing) (passed bool) {
+	for _, m := range missing {
+		if m.Reason == source.Expired && unread[m.Replica].Has(m.From) {
+			unread[m.Replica], passed = unread[m.Replica].Without(history.Between(m.From, m.To)), true
+		}
+	}
+	return passed
 }
 
 // readAll asks for the replicas together, since they share blocks.
