@@ -66,6 +66,9 @@ type Listed struct {
 	// VouchDue is when to see whether a silent recorder is back, which no feed tells.
 	VouchDue time.Time `json:"-"`
 
+	// WriteUps ties Splits to their findings, where named doesn't last.
+	WriteUps []uint64 `json:",omitempty"`
+
 	named  map[finding.Identity]*report.Culprit
 	called map[finding.Identity]bool // the findings for which the roll has been called
 
@@ -243,17 +246,17 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 	if earliest != nil {
 		chosen = slices.Insert(chosen, 0, earliest)
 	}
-	known := l.named
 	if stranger || l.WrongReducer { // a write-up holds only under the reducer's trial that it had
-		known = nil
+		l.named, l.WriteUps = nil, nil
 	}
-	l.Listing, l.named = Listing{WrongReducer: stranger, Unlisted: unlisted}, map[finding.Identity]*report.Culprit{}
+	known, stored := l.named, r.storedWriteUps()
+	l.Listing, l.named, l.WriteUps = Listing{WrongReducer: stranger, Unlisted: unlisted}, map[finding.Identity]*report.Culprit{}, nil
 	for _, found := range chosen {
 		named := found.ListedAs()
 		if l.named[named] != nil { // as the cause of another incident
 			continue
 		}
-		ruled, err := r.ruleOn(found, known[named], stranger)
+		ruled, err := r.ruleOn(found, cmp.Or(known[named], stored(named)), stranger)
 		switch {
 		case err != nil:
 			return err
@@ -263,6 +266,7 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 			again.Healed = r.listedHealing(found, c)
 			again.Witnessed = c.Witnessed || found.Named().WitnessedByAny()
 			l.Splits, l.named[named] = append(l.Splits, &again), c
+			l.WriteUps = append(l.WriteUps, writeUpDigest(named, c))
 			if uncovered[found] {
 				l.Uncovered = append(l.Uncovered, outlineOf(c))
 			}

@@ -28,12 +28,17 @@ func (x *Index) formerFor(l *timeline.Log, through history.Pos) []*Index {
 			kept = append(kept, f)
 		}
 	}
-	last := *x
-	last.Runs, last.Former, last.Ledger.Lists = slices.Clone(x.Runs), nil, nil
+	return append(kept[max(len(kept)-keptBreaks, 0):], x.Clone())
+}
+
+// Clone returns a copy of the directory, with no former ones and none of its lists loaded.
+func (x *Index) Clone() *Index {
+	clone := *x
+	clone.Runs, clone.Former, clone.Ledger.Lists = slices.Clone(x.Runs), nil, nil
 	for _, list := range x.Ledger.Lists {
-		last.Ledger.Lists = append(last.Ledger.Lists, &List{From: list.From, Through: list.Through, Len: list.Len, Version: list.Version})
+		clone.Ledger.Lists = append(clone.Ledger.Lists, &List{From: list.From, Through: list.Through, Len: list.Len, Version: list.Version})
 	}
-	return append(kept[max(len(kept)-keptBreaks, 0):], &last)
+	return &clone
 }
 
 // breaksAfter reports whether a run or a gap begins after one position, and not after another.

@@ -42,6 +42,17 @@ func NewGuide(room *timeline.Room) *Guide {
 	return g
 }
 
+// Guide returns one to the indexes as the book has them now, which spares reading it again.
+func (b *Book) Guide(room *timeline.Room) *Guide {
+	d := &directory{Anchors: map[string]Anchor{}, Indexes: map[string]*lookup.Index{}}
+	for replica, index := range b.Indexes {
+		d.Anchors[replica], d.Indexes[replica] = b.Anchors[replica], index.Clone()
+	}
+	g := NewGuide(room)
+	g.directory = func() (*directory, error) { return d, nil }
+	return g
+}
+
 // Index returns a reader of a log's index.
 func (g *Guide) Index(l *timeline.Log) *lookup.Reader {
 	if g == nil {

@@ -165,8 +165,8 @@ func (b *Book) redactShelf(ctx context.Context, r *redaction) error {
 			numbers = append(numbers, number)
 		}
 	}
-	for numbers := range slices.Chunk(numbers, readsAtOnce) {
-		snapshots, err := b.readSnapshots(ctx, numbers)
+	for few := 4; len(numbers) > 0; few = min(2*few, readsAtOnce) {
+		snapshots, err := b.readSnapshots(ctx, numbers[:min(few, len(numbers))])
 		if err != nil {
 			return err
 		}
@@ -181,6 +181,7 @@ func (b *Book) redactShelf(ctx context.Context, r *redaction) error {
 		if isClean {
 			return nil
 		}
+		numbers = numbers[len(snapshots):]
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package visit_test
 import (
 	"testing"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/lab/sim"
@@ -24,6 +25,8 @@ type mishap struct {
 	prepare func(s *stage, age int) (last func())
 	// beforeEach is called before each visit that follows the past.
 	beforeEach func(s *stage, sweeper *visit.Sweeper, landed int)
+	// most bounds the old room's visits instead, where a search of a fixed length or the listing's 64 splits don't fit the young one.
+	most cost
 }
 
 func resyncAt(event uint64) []sim.Life {
@@ -31,6 +34,12 @@ func resyncAt(event uint64) []sim.Life {
 }
 
 func forget(_ *stage, sweeper *visit.Sweeper, _ int) { sweeper.Release(room) }
+
+func expireHalf(s *stage, _ *visit.Sweeper, landed int) {
+	for _, replica := range s.replicas {
+		s.Expire(room, replica, history.Pos(landed/2))
+	}
+}
 
 var mishaps = []mishap{
 	{name: "nothing"},
@@ -54,8 +63,12 @@ var mishaps = []mishap{
 	{name: "an old snapshot is restored", config: func(age uint64, c *sim.Config) {
 		c.Lives = []sim.Life{{Kind: sim.Rollback, Event: age + 200, Replica: 1, Back: age - 100}}
 	}},
+	{name: "expiry", most: cost{4000, 30_000, 30_000}, beforeEach: expireHalf},
 	{name: "a split", beforeEach: forget, config: func(age uint64, c *sim.Config) {
 		c.Faults = []sim.Fault{{Kind: sim.Misapplied, Event: age + 100, Replicas: []int{1}, Key: "cold", Add: true}}
+	}},
+	{name: "a skip", most: cost{60_000, 25_000, 30_000}, beforeEach: forget, config: func(age uint64, c *sim.Config) {
+		c.Faults = []sim.Fault{{Kind: sim.Skipped, Event: age + 100, Replicas: []int{1}, Key: "cold", Add: true}}
 	}},
 	{name: "a drift", beforeEach: forget, config: func(age uint64, c *sim.Config) {
 		c.Faults = []sim.Fault{{Kind: sim.Drift, Event: age + 100, Replicas: []int{1}, Key: "k0", Add: true}}
@@ -65,6 +78,9 @@ var mishaps = []mishap{
 	}},
 	{name: "an old split has healed", beforeEach: forget, config: func(_ uint64, c *sim.Config) {
 		c.Faults = []sim.Fault{{Kind: sim.Misapplied, Event: 100, Replicas: []int{1}, Key: "cold", Heal: 50}}
+	}},
+	{name: "many splits have healed", most: cost{40_000, 100_000, 150_000}, beforeEach: forget, config: func(age uint64, c *sim.Config) {
+		c.Faults = []sim.Fault{{Kind: sim.Misapplied, Event: 100, Replicas: []int{1}, Key: "cold", Heal: 50, Every: 400, Times: age / 400}}
 	}},
 }
 
@@ -109,11 +125,16 @@ func TestAVisitAndAQueryCostNoMoreAtTenTimesTheAge(t *testing.T) {
 	for _, m := range mishaps {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			youngVisits, youngQuery := m.costs(t, young)
 			oldVisits, oldQuery := m.costs(t, old)
-			t.Logf("visits %v -> %v; query %v -> %v", youngVisits, oldVisits, youngQuery, oldQuery)
+			if m.most != (cost{}) {
+				if oldVisits.exceeds(m.most) {
+					t.Errorf("the visits cost %+v", oldVisits)
+				}
+				return
+			}
+			youngVisits, youngQuery := m.costs(t, young)
 			if oldVisits.exceeds(youngVisits) || oldQuery.Records > youngQuery.Records*6/5+queryBlocks {
-				t.Error("that is over 1.2 times as much")
+				t.Errorf("the visits' cost grows from %+v to %+v, and a query's from %+v to %+v", youngVisits, oldVisits, youngQuery, oldQuery)
 			}
 		})
 	}
