@@ -101,7 +101,7 @@ func (f *Facts) cameFor(holders []*End, l Lack, incident *judge.Incident) (bool,
 	}
 	var sealed []source.Missing
 	for _, e := range holders {
-		if got, err := f.got(e, l, incident); err != nil {
+		if got, err := f.Got(e, l, incident); err != nil {
 			return false, err
 		} else if got {
 			continue
@@ -148,8 +148,8 @@ func (f *Facts) healedUnmatched(incident *judge.Incident, side int) (bool, error
 	return err == nil && late.Intersect(others[0].Lost).Size() > 0, err
 }
 
-// got reports whether one lineage's replica has a record of an event that its side lacked.
-func (f *Facts) got(e *End, l Lack, incident *judge.Incident) (bool, error) {
+// Got reports whether one lineage's replica has a record of an event that its side lacked.
+func (f *Facts) Got(e *End, l Lack, incident *judge.Incident) (bool, error) {
 	if cut, err := f.CutOf(e); err != nil || cut.Has(l.Dot) {
 		return err == nil, err
 	} else if arrived, err := f.ArrivedFor(e); err != nil || arrived.Has(l.Dot) {

@@ -76,10 +76,8 @@ func (f *findings) ShowsAgain(keyless, cold *Finding) bool {
 // Then it is a drift of the one that a later hash convicts, or else of the one with fewer on its side.
 func (c *collector) coldDrift(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
 	ofAStart := split.ID.Seq == 0 && split.Side == judge.Neither
-	if split.Kind == judge.Earlier && !ofAStart {
-		return split, nil
-	}
-	if len(split.Keys) != 1 || split.Aside {
+	ofACheck := split.Kind == judge.Earlier && split.ID.Seq == 0 && !ofAStart
+	if split.Kind == judge.Earlier && split.ID.Seq != 0 || len(split.Keys) != 1 || split.Aside {
 		return split, nil
 	}
 	key := split.Keys[0]
@@ -87,11 +85,16 @@ func (c *collector) coldDrift(split *judge.Split, incident *judge.Incident) (*ju
 	if err != nil {
 		return nil, err
 	}
+	if drift, err := c.driftFromAbsent(key, incident, all); err != nil || drift != nil && (!ofACheck || drift.At == split.At) {
+		return drift, err
+	} else if ofACheck {
+		return split, nil
+	}
 	finds := [2]firstFind{c.findIn(incident, 0, all), c.findIn(incident, 1, all)}
 	if !beganAlike(finds[0], finds[1]) || finds[0].hash == finds[1].hash {
 		return split, nil
 	}
-	side, err := c.convictedByNextHash(finds)
+	side, err := c.convictedByNextHash(finds, all)
 	if err != nil {
 		return nil, err
 	} else if side != judge.Neither {
@@ -107,6 +110,47 @@ func (c *collector) coldDrift(split *judge.Split, incident *judge.Incident) (*ju
 		drift.Shared = len(camps) > 2 || len(wrong.finds) > 1 || !c.twoVoices(right, finds[side].at) || !c.RoomOutvotes(finds[side].at)
 	}
 	return drift, err
+}
+
+// driftFromAbsent returns the drift of a key that no earlier record gives, or nil. One side's hash has changed by just
+// what its next record of the key finds, so that had been absent. The other side must first find it absent too.
+func (c *collector) driftFromAbsent(key string, incident *judge.Incident, all []firstFind) (*judge.Split, error) {
+	for side := range incident.Sides {
+		if other := c.findIn(incident, 1-side, all); other.end == nil || other.hash != 0 || !c.Extent.Intact() {
+			continue
+		}
+		for _, e := range c.Extent.Ends {
+			if s := c.finds[e]; s == nil || s.skew == 0 || s.keys[key].end != nil || !c.Holds(e, incident, side) {
+				continue
+			} else if drift, err := c.driftBehindSkew(key, e, side); drift != nil || err != nil {
+				return drift, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// driftBehindSkew is that for one lineage, which has been read up to the hash that shows a change.
+func (c *collector) driftBehindSkew(key string, e *facts.End, side int) (*judge.Split, error) {
+	s := c.finds[e]
+	drift := &judge.Split{Kind: judge.Drift, Side: side, Keys: []string{key}, Change: s.skew, Witnessed: true}
+	for r, err := range c.Extent.Between(s.read, e.Place()) {
+		switch {
+		case err != nil:
+			return nil, err
+		case drift.At[side].Pos == 0 && (r.Kind != history.Check || r.Log.Replica != s.stated.Replica):
+			return nil, nil
+		case drift.At[side].Pos == 0:
+			drift.At[side], drift.Since[side] = history.Place{Replica: r.Log.Replica, Pos: r.Pos}, s.stated.Pos
+		}
+		if r.Change(key) != nil {
+			if lineage.Hash(key, proof.ValueFound(r, key)) != s.skew {
+				break
+			}
+			return drift, nil
+		}
+	}
+	return nil, nil
 }
 
 // firstFindsOf returns a key's first find by each lineage that gives it, and starts from a snapshot or where retention begins.
@@ -155,19 +199,22 @@ func campsOf(finds []firstFind) map[uint64]*camp {
 }
 
 // convictedByNextHash returns the side whose next hash shows just its difference from the other, or whose opponent's shows no change.
-func (c *collector) convictedByNextHash(finds [2]firstFind) (int, error) {
-	for side, find := range finds {
-		if !find.checks { // it would be read to its end
-			continue
-		}
-		clean := func(s *firstFinds) bool { return s.stated != find.stated }
-		switch s, err := c.readFirstFinds(find.end, clean); {
-		case err != nil:
-			return 0, err
-		case clean(s):
-			return 1 - side, nil
-		case s.skew == find.hash-finds[1-side].hash:
-			return side, nil
+// Any lineage that goes on from a side's record may give that hash.
+func (c *collector) convictedByNextHash(finds [2]firstFind, all []firstFind) (int, error) {
+	for side, shown := range finds {
+		for _, find := range all {
+			if find.at != shown.at || !find.checks { // with no checks it would be read to its end
+				continue
+			}
+			clean := func(s *firstFinds) bool { return s.stated != find.stated }
+			switch s, err := c.readFirstFinds(find.end, clean); {
+			case err != nil:
+				return 0, err
+			case clean(s):
+				return 1 - side, nil
+			case s.skew == find.hash-finds[1-side].hash:
+				return side, nil
+			}
 		}
 	}
 	return judge.Neither, nil

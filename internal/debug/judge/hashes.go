@@ -61,8 +61,9 @@ func (c *comparison) compareHidden() {
 		}
 		for _, h := range own {
 			explained := func(step *Step) bool { return step.Kind == Seen && step.At == h.At }
+			isTwin := func(o Hidden) bool { return h.twins(o) && !c.inherits(side, o.At) } // one that both have is its own twin
 			sumsAlike := totals[0] == totals[1] && len(hidden[1-side]) > 0
-			otherHasIt := c.inherits(1-side, h.At) || slices.ContainsFunc(c.sides[1-side].Steps, explained) || slices.ContainsFunc(hidden[1-side], h.twins)
+			otherHasIt := c.inherits(1-side, h.At) || slices.ContainsFunc(c.sides[1-side].Steps, explained) || slices.ContainsFunc(hidden[1-side], isTwin)
 			if otherHasIt || sumsAlike {
 				continue
 			}

@@ -109,7 +109,7 @@ func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) []*Split
 		}
 		return splits
 	}
-	split := &Split{Kind: Unexplained, Side: Neither, Keys: keys}
+	split := &Split{Kind: Unexplained, Side: Neither, At: [2]history.Place{c.sides[0].At, c.sides[1].At}, Keys: keys}
 	if len(s.events) > 0 {
 		split = c.about(s.events[0], Unexplained, Neither, keys)
 	}

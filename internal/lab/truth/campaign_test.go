@@ -348,7 +348,7 @@ func (t *trial) askEach(ctx context.Context, view truth.View, ways ...circumstan
 
 // twoAnswers is the failure of a question that gets both. If both are refusals, it is only a miss.
 func (t *trial) twoAnswers(view truth.View, one circumstance, first *report.Report, other circumstance, second *report.Report) *failure {
-	failed := fail(t.room, view, "another answer "+string(other), "\n%s: %s\n%s: %s", one, answer(first), other, answer(second))
+	failed := fail(t.room, view, "another answer "+string(other), "\n%s: %s %s\n%s: %s %s", one, answer(first), first.Detail, other, answer(second), second.Detail)
 	if first.Outcome == report.Refused && second.Outcome == report.Refused {
 		failed.Class, failed.Miss = "another refusal "+string(other), true
 	}

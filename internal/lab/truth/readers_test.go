@@ -230,7 +230,16 @@ func (t *trial) askByHashes(ctx context.Context, view truth.View) *failure {
 		search.Hashes[i], findable = fmt.Sprint(at.Replica, "=", hashAt(at)), findable && (t.style.OwnHash || !hasDrifted(t.room.At(at)))
 	}
 	got, err := inspect.AnswerPage(ctx, expect.Must(t.capture(ctx, view, pick(t.plan, unswept, swept))), search, query(t.room, truth.View{}))
-	if err != nil && (findable || !strings.Contains(err.Error(), "is nowhere in")) {
+	isElsewhere := func() bool { // no record of its own replica shows its drift, and a copy of that state gives the hash
+		var hash, replica string
+		var at history.Place
+		_, failed := fmt.Sscanf(err.Error(), "the hash %q is not on replica %q, but at position %d of replica %q", &hash, &replica, &at.Pos, &at.Replica)
+		hasDriftedToIt := func(state history.Place) bool {
+			return state.Replica == replica && hashAt(state) == hash && hasDrifted(t.room.At(state))
+		}
+		return failed == nil && slices.ContainsFunc(view.States, hasDriftedToIt) && hashAt(at) == hash
+	}
+	if err != nil && (findable || !strings.Contains(err.Error(), "is nowhere in") && !isElsewhere()) {
 		failed := fail(t.room, view, "an error", "%v", err)
 		failed.Miss = !findable && strings.Contains(err.Error(), "a state that had drifted")
 		return failed.asked(byHashes)
