@@ -1,11 +1,13 @@
-# An old recorder vouches for a lost generation (open)
+# An old recorder vouched for a lost generation
 
 **Found by** a model tester of the registry's fixes (X21).
 
-**How it shows.** While one recorder of v0.6 runs, a failover that loses a new recorder's row gives `agree` over a split.
+**How it showed.** While one recorder of v0.6 ran, a failover that lost a new recorder's row gave `agree` over a split.
 
-**Cause,** by reading. On the first timeline both releases name the registry alike. The old recorder doesn't see the promotion, and goes on answering the nodes' reads.
+**Cause.** Only the new recorders' name for the generation had the timeline. The old one didn't see the promotion, and went on answering the nodes' reads.
 
-**Tried.** Nothing was built. The roll could note that a newer recorder has promised to a registry, and then take only newer ones' reads. Until then the manual keeps its step for such fleets.
+**Fix.** [The database now forgets the generation](registry-on-files-that-are-put-back-keeps-its-generation.md) at a promotion. An old recorder's reads fail until a new one has called, and then show another generation.
 
-**Test.** The script `changed-rolls/old-recorder-vouches-for-a-lost-generation`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Test.** `TestARecorderOfTheLastReleaseNoticesAFailover`, which reads as v0.6 does, on a real standby. It failed without the fix. The tester's script wasn't at hand, and no program of v0.6 was run.
+
+**Cost.** If only recorders of v0.6 run after a recovery, nobody begins the generation, and their loads wait for the nodes. Running `postgres.Schema` begins it.

@@ -9,3 +9,5 @@
 **Tried.** Nothing was built. A new recorder can't tell whether the last failover came before the old recorders' rows, so it may not answer for them. The fix that caused this stays, since it ended a wrong answer.
 
 **Test.** The script `changed-rolls/upgrade-leaves-a-silent-registry`, which `TestExpectedFailures` in `internal/lab/known` runs.
+
+**Since then** [the timeline has left the name](registry-on-files-that-are-put-back-keeps-its-generation.md), so a failover no longer does this. A table whose file has changed still does. `TestOpenBugBothReleasesNameATableAlikeThatWasOnceRewritten` has replaced the script, which makes a failover.

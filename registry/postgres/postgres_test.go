@@ -102,12 +102,15 @@ func TestRowsOutlastAPauseAndACrash(t *testing.T) {
 	server.Pause()
 	expectNoAnswer(t, "in a pause", r)
 	server.Resume()
-	Must(r.Add(t.Context(), rowOf("r", "02")))
+	server.Stop()
+	server.Restart()
+	db.SetMaxIdleConns(0) // its connections have ended
+	Equal(t, "the generation after a pause and a restart", Must(r.Add(t.Context(), rowOf("r", "02"))), generation)
 	server.Crash()
 	expectNoAnswer(t, "after a crash", r)
 	server.Restart()
 	Equal(t, "the rows", idsOf(t, r, "r"), "01 02")
-	Equal(t, "the generation", generationOf(t, r), generation)
+	Equal(t, "whether the generation outlasts what may be a snapshot's start", generationOf(t, r) == generation, false)
 }
 
 func TestOnlyAPrimaryThatItsStandbyFollowsAnswers(t *testing.T) {
@@ -132,7 +135,7 @@ func TestARoleWithTheLeastRightsWillDo(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	Must(server.Open().ExecContext(t.Context(), postgres.Schema+
-		"CREATE ROLE product LOGIN; GRANT SELECT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
+		"CREATE ROLE product LOGIN; GRANT SELECT, INSERT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
 	db := Must(sql.Open("pgx", server.URL()+"&user=product"))
 	defer db.Close()
 	r := postgres.New(db)
@@ -163,7 +166,7 @@ func TestAPromotionBeginsANewGeneration(t *testing.T) {
 func synchronous(t *testing.T) (primary, standby *pgtest.Server) {
 	primary = pgtest.Start(t)
 	Must(primary.Open().ExecContext(t.Context(), postgres.Schema+
-		"CREATE ROLE product LOGIN; GRANT SELECT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
+		"CREATE ROLE product LOGIN; GRANT SELECT, INSERT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
 	standby = primary.Standby()
 	Must(primary.Open().ExecContext(t.Context(), "ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'"))
 	primary.Crash()
@@ -246,11 +249,10 @@ func TestAConnectionThatTakesLongerThanACallIsMadeForTheNext(t *testing.T) {
 	Equal(t, "the last call's error", err, nil)
 }
 
-func TestFilesThatArePutBackBeginANewGeneration(t *testing.T) {
-	OpenBug(t, "registry-on-files-that-are-put-back-keeps-its-generation")
+func putFilesBack(t *testing.T, stop func(*pgtest.Server)) {
 	server := pgtest.Start(t)
 	before := generationOf(t, postgres.New(server.Open()))
-	server.Crash()
+	stop(server)
 	putBack := server.Snapshot()
 	server.Restart()
 	Must(postgres.New(server.Open()).Add(t.Context(), rowOf("r", "01")))
@@ -260,4 +262,46 @@ func TestFilesThatArePutBackBeginANewGeneration(t *testing.T) {
 	r := postgres.New(server.Open())
 	Equal(t, "the rows that are left", idsOf(t, r, "r"), "")
 	Equal(t, "whether the generation is the same", generationOf(t, r) == before, false)
+}
+
+func TestFilesThatArePutBackBeginANewGeneration(t *testing.T) {
+	t.Parallel()
+	putFilesBack(t, (*pgtest.Server).Crash)
+}
+
+func TestOpenBugSoDoThoseOfADatabaseThatWasStopped(t *testing.T) {
+	OpenBug(t, "registry-on-files-that-are-put-back-keeps-its-generation")
+	putFilesBack(t, (*pgtest.Server).Stop)
+}
+
+func TestARecorderOfTheLastReleaseNoticesAFailover(t *testing.T) {
+	t.Parallel()
+	asItReads := func(server *pgtest.Server) (generation string) {
+		const itsWay = `SELECT coalesce(min(generation::text || '/' || 'splitpoint_runs'::regclass::oid::text), 'none') FROM splitpoint_registry`
+		Check(server.Open().QueryRowContext(t.Context(), itsWay).Scan(&generation))
+		return generation
+	}
+	primary := pgtest.Start(t)
+	Must(primary.Open().ExecContext(t.Context(), postgres.Schema+"ALTER TABLE splitpoint_registry SET LOGGED; CREATE ROLE product LOGIN; GRANT ALL ON splitpoint_registry, splitpoint_runs TO product"))
+	before := asItReads(primary)
+	notTheOwner := Must(sql.Open("pgx", primary.URL()+"&user=product"))
+	defer notTheOwner.Close()
+	_, err := postgres.New(notTheOwner).Add(t.Context(), rowOf("r", "01"))
+	Equal(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "owner must run ALTER TABLE"), true)
+	Equal(t, "the generation that both releases share", generationOf(t, postgres.New(primary.Open())), before)
+
+	standby := primary.Standby()
+	primary.Crash()
+	standby.Promote()
+	Equal(t, "what it reads before a newer recorder has called", asItReads(standby), "none")
+	after := generationOf(t, postgres.New(standby.Open()))
+	Equal(t, "whether they share a new one then", after != before && after == asItReads(standby), true)
+}
+
+func TestOpenBugBothReleasesNameATableAlikeThatWasOnceRewritten(t *testing.T) {
+	OpenBug(t, "upgrade-leaves-a-silent-registry")
+	db := pgtest.Start(t).Open()
+	Must(db.ExecContext(t.Context(), postgres.Schema))
+	Must(db.ExecContext(t.Context(), "TRUNCATE splitpoint_runs"))
+	Equal(t, "the parts of its generation, as v0.6 reads it", strings.Count(generationOf(t, postgres.New(db)), "/"), 1)
 }

@@ -3,8 +3,6 @@ package known
 
 // scripts has, by an open bug's name in journal/bugs, the folder of a script that shows it.
 var scripts = map[string]string{
-	"upgrade-leaves-a-silent-registry":                "changed-rolls/upgrade-leaves-a-silent-registry",
-	"old-recorder-vouches-for-a-lost-generation":      "changed-rolls/old-recorder-vouches-for-a-lost-generation",
 	"unconfirmed-restart-disables-the-registry":       "changed-rolls/unconfirmed-restart-disables-the-registry",
 	"reopening-a-log-often-lags-for-minutes":          "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 	"acks-lag-after-an-outage":                        "known/acks-lag-after-an-outage",

@@ -115,12 +115,17 @@ func (s *Server) await(url string) {
 }
 
 // Crash stops it with no checkpoint, so that it has to recover.
-func (s *Server) Crash() {
+func (s *Server) Crash() { s.end(syscall.SIGQUIT) }
+
+// Stop shuts it down cleanly.
+func (s *Server) Stop() { s.end(syscall.SIGINT) }
+
+func (s *Server) end(signal syscall.Signal) {
 	if s.running == nil {
 		return
 	}
 	s.Resume()
-	expect.Check(s.running.Process.Signal(syscall.SIGQUIT))
+	expect.Check(s.running.Process.Signal(signal))
 	_ = s.running.Wait() // its status says nothing
 	s.running = nil
 }
