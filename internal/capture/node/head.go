@@ -68,10 +68,10 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 			since = request.Since[i]
 		}
 		switch {
-		case isOfOneRoom && request.Retired != nil:
+		case isOfOneRoom && (request.Retired != nil || len(request.Known) > 0):
 			wasRestored := len(n.wear.Restore().Standing()) > 0 // which bears on the room if any of its records is older
-			omission := holdings.Omission{Retired: request.Retired, By: request.RetiredBy, OnlyExpired: wasRestored}
-			reply.Rooms[i], reply.IsShort, err = n.rooms.HoldingWithout(room, omission)
+			omission := holdings.Omission{Retired: request.Retired, By: request.RetiredBy, Known: request.Known, OnlyExpired: wasRestored}
+			reply.Rooms[i], reply.IsShort, reply.Abridged, err = n.rooms.HoldingWithout(room, omission)
 		case since == protocol.LastRuns && only != nil:
 			isHome := n.view.Map().IsHome(cluster.PartitionOf(room), n.name)
 			if reply.Rooms[i], since, err = n.rooms.HoldingToOpen(protocol.LogID{Room: room, Replica: *only}, isHome); since > 0 {

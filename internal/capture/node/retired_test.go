@@ -167,3 +167,58 @@ func TestAReaderThatKnowsTheClosedLogsSeesThemExpire(t *testing.T) {
 		Equal(t, "the first log's expired records", r.logsBy(r.reader)[0].Expired, history.Pos(1))
 	})
 }
+
+// withLongLog gives replica "a" so many closed runs.
+func withLongLog(t *testing.T, runs int, test func(*rig)) {
+	withCluster(t, 5, func(r *rig) {
+		rec := r.recorder("recorder")
+		for n := range runs {
+			log := Must(rec.Log("r", "a"))
+			Check(log.Restore(recorder.State{}))
+			Check(log.Append(&recorder.Event{ID: history.ID{Origin: "o", Seq: uint64(n + 1)}, Payload: []byte("1")}))
+			Check(log.Close())
+			Check(rec.Flush(r.soon()))
+		}
+		Check(rec.Close(r.soon()))
+		r.awaitWhole()
+		test(r)
+	})
+}
+
+func TestALaterHeadCostsNoMoreAtTenTimesTheClosedRuns(t *testing.T) {
+	cost := func(runs int) (read int64) {
+		withLongLog(t, runs, func(r *rig) {
+			Equal(t, "runs", len(Must(r.reader.Logs(r.soon(), "r"))[0].Runs), runs)
+			time.Sleep(time.Second)
+			before := r.reader.BytesRead()
+			Equal(t, "restores in the next head", len(Must(r.reader.Head(r.soon(), "r")).Logs[0].Restores), runs)
+			time.Sleep(time.Second)
+			read = r.reader.BytesRead() - before
+		})
+		return read
+	}
+	if few, many := cost(20), cost(200); many > few+few/5 {
+		t.Errorf("a head takes %d bytes with 20 closed runs, and %d with 200", few, many)
+	}
+}
+
+func TestAReaderThatKnowsTheClosedRunsSeesOneComeBetweenThemAndAllExpire(t *testing.T) {
+	withLongLog(t, 20, func(r *rig) {
+		late := r.recorder("late")
+		r.cut("late", r.names()...)
+		Check(Must(late.Log("r", "a")).Append(&recorder.Event{ID: history.ID{Origin: "late", Seq: 1}, Payload: []byte("1")}))
+		time.Sleep(5 * time.Second)
+		r.visitAs("a")
+		r.visitAs("a")
+		Equal(t, "the end", r.logsBy(r.reader)[0].End, history.Pos(42))
+		r.heal()
+		Check(late.Close(r.soon()))
+		for range 8 {
+			known := r.logsBy(r.reader)
+			Equal(t, "the end with the late run", known[0].End, history.Pos(43))
+			Equal(t, "logs", known, r.logsBy(r.client(r.admin)))
+			time.Sleep(retention / 5)
+		}
+		Equal(t, "expired records", r.logsBy(r.reader)[0].Expired, history.Pos(43))
+	})
+}

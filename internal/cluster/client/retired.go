@@ -72,24 +72,37 @@ func findRetirees(v *view, m *cluster.Map) *retirees {
 
 // digestAllBut also returns the digest of a spare with the same claims, since none may have answered.
 func digestAllBut(except []string, held []protocol.Log) (own, spares uint64) {
-	var claim []byte
+	var digests runDigests
 	for _, log := range held {
 		if _, isInUse := slices.BinarySearch(except, log.Replica); isInUse {
 			continue
 		}
 		for i := range log.Runs {
-			run := &log.Runs[i]
-			claim = protocol.AppendClaim(claim[:0], &run.Claim)
-			ofRun := protocol.DigestRun(log.Replica, run.Claim.Epoch, claim, run.Expired)
-			own, spares = own+ofRun, spares+protocol.DigestRun(log.Replica, run.Claim.Epoch, claim, 0)
-			for _, e := range run.Extents {
-				if e.From <= e.To {
-					own += protocol.DigestExtent(ofRun, e.From, e.To, e.Gap, e.Chain)
-				}
-			}
+			ofRun, ofClaim := digests.of(log.Replica, &log.Runs[i])
+			own, spares = own+ofRun, spares+ofClaim
 		}
 	}
 	return own, spares
+}
+
+// runDigests holds the memory for digesting many runs.
+type runDigests struct{ claim []byte }
+
+// of returns a run's digest, and that of its claim alone.
+func (d *runDigests) of(replica string, run *protocol.Run) (ofRun, ofClaim uint64) {
+	d.claim = protocol.AppendClaim(d.claim[:0], &run.Claim)
+	ofClaim = protocol.DigestRun(replica, run.Claim.Epoch, d.claim, 0)
+	seed := ofClaim
+	if run.Expired > 0 {
+		seed = protocol.DigestRun(replica, run.Claim.Epoch, d.claim, run.Expired)
+	}
+	ofRun = seed
+	for _, e := range run.Extents {
+		if e.From <= e.To {
+			ofRun += protocol.DigestExtent(seed, e.From, e.To, e.Gap, e.Chain)
+		}
+	}
+	return ofRun, ofClaim
 }
 
 // knownRetirees returns those of the room's last view, or nil.

@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -57,9 +57,14 @@ func (c *Claim) Renewals() (renewals []Renewal) {
 // and of the tags the newest list.
 func uniteJumps(a, b []Jump) []Jump {
 	all := slices.Concat(a, b)
-	slices.SortFunc(all, func(a, b Jump) int { return cmp.Or(slices.Compare(b.Prev[:], a.Prev[:]), a.compare(b)) })
+	slices.SortFunc(all, func(a, b Jump) int {
+		if order := bytes.Compare(b.Prev[:], a.Prev[:]); order != 0 {
+			return order
+		}
+		return a.compare(b)
+	})
 	var times []history.ChainHash
-	var names []NameDigest
+	names := make([]NameDigest, 0, 8)
 	kept := all[:0]
 	for _, j := range all {
 		if j.isRenewal() {

@@ -17,7 +17,7 @@ import (
 // It has left if its log is over, and every log that has outlasted it and has a list leaves it out.
 func Members(logs []*Log) []string {
 	var newestList uint64
-	listedUntil := map[string]uint64{}
+	listedUntil := make(map[string]uint64, len(logs))
 	for _, log := range logs {
 		until := log.inUseUntil()
 		for _, member := range log.members() {
@@ -68,7 +68,7 @@ func (r *Run) lists() bool { return len(r.Members) > 0 && !r.dormant }
 func DescribeLists(head *source.Head, logs []*Log) {
 	head.Members = Members(logs)
 	names := sync.OnceValue(func() map[protocol.NameDigest]string {
-		names := map[protocol.NameDigest]string{}
+		names := make(map[protocol.NameDigest]string, len(logs))
 		for _, l := range logs {
 			names[protocol.DigestName(l.Replica)] = l.Replica
 		}

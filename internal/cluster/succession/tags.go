@@ -3,10 +3,33 @@ package succession
 import (
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/source"
 )
+
+// knownTags spares a head the decoding of each run's, since all of a server's runs have the same.
+var knownTags, _ = lru.New[string, history.Tags](1024) // fails only for a size below one
+
+// tagsOf is protocol.TagList.Tags. The caller must not change them.
+func tagsOf(list protocol.TagList) history.Tags {
+	if len(list) == 0 {
+		return nil
+	}
+	key := make([]byte, 0, 256)
+	for i := range list {
+		key = append(field.Uints(key, uint64(list[i].To)), list[i].Prev[:]...)
+	}
+	tags, isKnown := knownTags.Peek(string(key))
+	if !isKnown {
+		tags = list.Tags()
+		knownTags.Add(string(key), tags)
+	}
+	return tags
+}
 
 // tagged is source.Log.Tagged. A run's tags expire with its last record.
 func (l *Log) tagged() (all []source.Tagged) {
@@ -20,7 +43,7 @@ func (l *Log) tagged() (all []source.Tagged) {
 			continue
 		}
 		before = nil
-		if tags := list.Tags(); tags != nil {
+		if tags := tagsOf(list); tags != nil {
 			all, before = append(all, source.Tagged{First: max(p.From, l.Expired+1), Last: p.To, Tags: tags}), list
 		}
 	}
