@@ -17,6 +17,7 @@ type PassResult struct {
 	LastChecks  map[history.Place]history.Pos // the last check or restore before each of those places
 	LastHashes  map[history.Place]uint64      // or the last hash of a whole state
 	JudgedLanes []history.Place               // where the lanes stood that were left to be judged, once all was read
+	Retired     *history.Cut                  // the events that the lanes which had been ended before then had heard of
 	Ignored     []pass.IgnoredEvent           // what late logs ignored, and may have had before
 	Unreplayed  map[string]history.Interval   // as in pass.Tally
 	Abandoned   bool                          // it dropped what waited for a match, as a listing amid a backlog does. That it saw no difference then proves nothing

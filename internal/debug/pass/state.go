@@ -124,6 +124,9 @@ func (s *State) Lanes() []history.Place {
 	return places
 }
 
+// Retired returns the events that the lanes which have ended had heard of. The caller must not change it.
+func (s *State) Retired() *history.Cut { return s.retired }
+
 // Reach counts the events of the lane that has the most.
 func (s *State) Reach() (reach uint64) {
 	for _, l := range s.lanes {

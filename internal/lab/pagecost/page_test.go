@@ -72,6 +72,7 @@ func (r *room) page(t testing.TB, how form, f fault) *metered {
 
 func (r *room) sweep(ctx context.Context) {
 	s := visit.NewSweeper(r, r, objects.Reducer)
+	s.Pace = r.pace
 	for more := true; more; {
 		swept := Must(s.Sweep(ctx, name))
 		more = swept.Behind || swept.Again && swept.Due.IsZero()
@@ -84,7 +85,7 @@ func TestAPageReadsNothingOfAQuietPast(t *testing.T) {
 	for kind, h := range map[string]habits{"hashes": {}, "lists": {listsStates: true, ownHashes: true, keepsNames: true}} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			r := newRoom(h, 1)
+			r := newRoom(h, 1, history.DefaultInterval)
 			r.run(past)
 			r.sweep(t.Context())
 			for key, f := range faults {

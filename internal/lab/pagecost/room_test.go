@@ -20,6 +20,7 @@ const (
 	name, keys = "room", 12
 	// A product checks a replica, and stores another's snapshot, once in checkEvery events.
 	checkEvery = 1500
+	coldKey    = "title" // which no event touches
 	excess     = 1_000_000
 )
 
@@ -45,6 +46,7 @@ type room struct {
 	bus       []*event
 	sent      map[string]uint64
 	now       time.Time
+	pace      uint64 // of its sweepers
 }
 
 type event struct {
@@ -63,6 +65,7 @@ type holding struct {
 	heads  []history.ID
 	next   int // on the bus
 	from   history.Place
+	secret uint64 // state that only the own hash covers
 }
 
 func (h holding) clone() holding {
@@ -81,16 +84,17 @@ type replica struct {
 	name string
 }
 
-func newRoom(h habits, seed uint64) *room {
+func newRoom(h habits, seed, checkpointEvery uint64) *room {
 	random := rand.New(rand.NewPCG(seed, 1))
 	r := &room{
-		habits: h, Source: new(memory.Source), random: random, generator: objects.NewSmallGenerator(random, keys),
+		habits: h, Source: &memory.Source{Interval: checkpointEvery}, random: random, generator: objects.NewSmallGenerator(random, keys),
 		ends: map[string]history.Pos{}, sent: map[string]uint64{}, now: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC),
 	}
 	first := holding{state: map[string][]byte{}, vector: map[string]uint64{}}
 	for key := range keys {
 		first.set(objects.Key(key), r.generator.Value(key))
 	}
+	first.set(coldKey, r.generator.Value(0))
 	for _, client := range clients {
 		if !h.beganEmpty {
 			first.vector[client], r.sent[client] = 100, 100
@@ -166,7 +170,7 @@ func (c *replica) ownHash() string {
 	if !c.ownHashes {
 		return ""
 	}
-	return strconv.FormatUint(c.hash.Hi^c.hash.Lo, 36)
+	return strconv.FormatUint(c.hash.Hi^c.hash.Lo^c.secret, 36)
 }
 
 // act has a client make an event on this replica, which may lack the last few of the others'.
@@ -289,5 +293,20 @@ var faults = []fault{
 		r.place(1, snapshot)
 		r.run(2)
 		r.replicas[0].act(clients[0], r.generator.Add(key))
+	}},
+	{"cold drift", "drift", func(r *room, _ int) {
+		spoil(&r.replicas[1].holding, coldKey)
+		r.replicas[1].logState(history.Check)
+	}},
+	{"cold bad load", "drift", func(r *room, _ int) {
+		snapshot := r.replicas[1].snapshot()
+		spoil(&snapshot, coldKey)
+		r.place(1, snapshot)
+	}},
+	{"unrecorded drift", "drift", func(r *room, _ int) {
+		if r.replicas[1].secret += r.random.Uint64(); !r.ownHashes { // then only a hash of the whole state shows it
+			spoil(&r.replicas[1].holding, coldKey)
+			r.replicas[1].snapshot()
+		}
 	}},
 }
