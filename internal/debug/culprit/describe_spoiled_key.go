@@ -1,12 +1,14 @@
 package culprit
 
 import (
+	"iter"
 	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // nameSpoiledKey gives its key to the drift of a restore by hash. A state's hash is the sum of its keys'. So if what
@@ -35,23 +37,37 @@ func (d *Describer) nameSpoiledKey(found *finding.Finding, c *report.Culprit) er
 	if err != nil || len(unspoiled) == 0 {
 		return err
 	}
-	for _, other := range d.Extent.Lives {
-		if !other.Needed || other == life {
-			continue
+	// The pass has held the loader to each value that its source's records give. So those keys count only if the source had drifted unseen.
+	var unrecorded []string
+	for key := range unspoiled {
+		if left, err := d.Extent.Left(key, life.From); err != nil {
+			return err
+		} else if left.At.Pos == 0 {
+			unrecorded = append(unrecorded, key)
 		}
-		for e, err := range other.Log.Scan(other.FirstRecord(), other.Stop) {
-			if err != nil {
-				return err
-			}
-			for _, change := range e.Changes {
-				if term, known := unspoiled[change.Key]; known && term == history.KeyHash(change.Key, change.Before) {
-					c.Keys = []string{strings.Clone(change.Key)}
-					return nil
-				}
+	}
+	c.Keys, err = keyFoundAs(unspoiled, life.Source.Log.Scan(life.From.Pos+1, life.Source.Stop))
+	for _, other := range d.Extent.Lives {
+		if other.Needed && other != life && len(unrecorded) > 0 && len(c.Keys) == 0 && err == nil {
+			c.Keys, err = keyFoundAs(unspoiled, other.Log.ScanFor(other.FirstRecord(), other.Stop, func() []string { return unrecorded }))
+		}
+	}
+	return err
+}
+
+// keyFoundAs returns the first key in which one of some records finds a value with that key's term, or none.
+func keyFoundAs(terms map[string]history.StateHash, records iter.Seq2[*timeline.Entry, error]) ([]string, error) {
+	for e, err := range records {
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range e.Changes {
+			if term, known := terms[change.Key]; known && term == history.KeyHash(change.Key, change.Before) {
+				return []string{strings.Clone(change.Key)}, nil
 			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // termsBefore returns, for each key that a life or its heirs have touched, its part of the snapshot's hash if all that the load added lay there.

@@ -75,6 +75,11 @@ func (f *Facts) DriftAcross(at history.Place) (shown *timeline.Entry, _ error) {
 	if whole { // its record gives the only key
 		from = at.Pos
 	}
+	if !whole {
+		if shown, told, err := f.driftAcrossByLookups(life, at); told || err != nil {
+			return shown, err
+		}
+	}
 	if life.Source == nil && from == life.FirstRecord() { // then a key that no record has given may be known to be absent
 		state = *f.Extent.Beginning(at)
 	}
@@ -101,4 +106,32 @@ func (f *Facts) DriftAcross(at history.Place) (shown *timeline.Entry, _ error) {
 		}
 	}
 	return shown, nil
+}
+
+// driftAcrossByLookups is DriftAcross for a life that is long before the place. It looks up the keys that later records give,
+// and can't tell if one of those lists the state, or if they are too many.
+func (f *Facts) driftAcrossByLookups(life *lineage.Life, at history.Place) (shown *timeline.Entry, told bool, _ error) {
+	const lookupCost = 256 // records
+	given := map[string]bool{}
+	for e, err := range life.Log.Scan(at.Pos+1, life.Stop) {
+		if err != nil || e.Whole() || e.Kind != history.Event && e.Extra.Listed {
+			return nil, false, err
+		}
+		for _, c := range e.Changes {
+			if given[c.Key] {
+				continue
+			} else if given[strings.Clone(c.Key)] = true; history.Pos(len(given))*lookupCost > at.Pos-life.Base || c.Key == history.WholeKey {
+				return nil, false, nil
+			}
+			left, err := f.Extent.Left(c.Key, at)
+			if err != nil {
+				return nil, false, err
+			}
+			isOfThisLife := life.Source == nil || f.Extent.At(left.At) == life
+			if left.Known && isOfThisLife && left.Hash != lineage.Hash(c.Key, c.Before) {
+				return e, true, nil
+			}
+		}
+	}
+	return nil, true, nil
 }

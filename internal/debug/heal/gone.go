@@ -465,18 +465,20 @@ func (h *Healer) hashesCompared(x, y *facts.End) bool {
 func (h *Healer) unstated(e, other *facts.End) bool {
 	life := h.UnprovedStart(e.Life)
 	holdsWholeStates := func(life *lineage.Life) bool { whole, err := life.Whole(); return whole || err != nil }
-	if life == nil || !life.Restored() || !slices.ContainsFunc(h.Extent.Lives, holdsWholeStates) {
+	if life == nil || !life.Restored() {
 		return false
 	}
 	if restore, err := h.Extent.Entry(life.Begins); err == nil && restore.Whole() && len(restore.Changes) > 0 {
 		return false
 	}
 	for record, err := range h.Extent.Between(life.Begins, e.Place()) {
-		if err != nil || record.Kind == history.Event {
-			return err != nil || !other.Cut.Has(record.Dot) // nothing unread heals
+		if err == nil && record.Kind == history.Event && other.Cut.Has(record.Dot) {
+			return false
+		} else if err != nil || record.Kind == history.Event { // nothing unread heals
+			break
 		}
 	}
-	return true
+	return slices.ContainsFunc(h.Extent.Lives, holdsWholeStates) // last, since it reads each
 }
 
 // standsFor returns the lineage that may stay, if this one's restore has the hash of its last state, and nothing has gone wrong since.

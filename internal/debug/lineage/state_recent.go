@@ -37,15 +37,24 @@ func (f *Forest) ValuesAt(at history.Place) (*Values, error) {
 	v.state, v.unread = &State{Values: map[string]uint64{}, At: at}, at
 	e, err := f.Entry(at)
 	if err == nil && lists(e) {
-		v.skip(e)
+		v.Skip(e)
 	}
 	return v, err
 }
 
+// ValuesAtStart begins before the first record of a place's lineage.
+func (f *Forest) ValuesAtStart(of history.Place) *Values { return &Values{state: f.Beginning(of)} }
+
+// Of returns what the lineage has left in a key that has been prepared for, if that is known.
+func (v *Values) Of(key string) (hash uint64, known bool) {
+	hash, known = v.state.Values[key]
+	return hash, known || v.state.Complete
+}
+
 func lists(e *timeline.Entry) bool { return e.Kind != history.Event && e.Extra.Listed && !e.Whole() }
 
-// skip takes a record with no regard to what it found.
-func (v *Values) skip(e *timeline.Entry) {
+// Skip takes a record with no regard to what it found.
+func (v *Values) Skip(e *timeline.Entry) {
 	if v.state.Take(e, nil); lists(e) {
 		v.unread = history.Place{}
 	}
@@ -57,7 +66,7 @@ func (v *Values) Advance(f *Forest, through history.Place) error {
 		if err != nil {
 			return err
 		}
-		v.skip(e)
+		v.Skip(e)
 	}
 	v.state.At = through
 	return nil

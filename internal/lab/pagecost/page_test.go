@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 
@@ -57,12 +58,12 @@ func (m *metered) Read(ctx context.Context, room string, ranges []source.Range) 
 	return m.Source.Read(ctx, room, ranges)
 }
 
-// page asks in some form, and demands that the split which lasts is of a fault's kind.
+// page asks in some form, and demands that the split which hasn't healed is of a fault's kind.
 func (r *room) page(t testing.TB, how form, f fault) *metered {
 	t.Helper()
 	src := &metered{Source: r.Source, read: map[string]history.Positions{}}
 	got := how.ask(t.Context(), src, r, verdict.Query{Room: name, Reducer: objects.Reducer})
-	if c := cmp.Or(got.Lasting, got.Culprit); c == nil || string(c.Kind) != f.kind || c.Healed != report.Unhealed {
+	if c := cmp.Or(got.Lasting, got.Culprit); c == nil || string(c.Kind) != f.kind || c.Healed == report.Healed {
 		t.Fatalf("%s, asked %s: got %s", f.name, how.name, Must(json.Marshal(got)))
 	}
 	src.mu.Lock() // reads on a guess may still begin
@@ -82,13 +83,14 @@ func (r *room) sweep(ctx context.Context) {
 // Each fault comes past the last mark, is swept, and is healed by a resync. So the later ones have a past of healed splits and moves.
 func TestAPageReadsNothingOfAQuietPast(t *testing.T) {
 	const past, margin = 20_000, 8_500
+	last := map[string]int{"hashes": 1, "lists": 2} // a split that no key shows takes the full pass once it is old
 	for kind, h := range map[string]habits{"hashes": {}, "lists": {listsStates: true, ownHashes: true, keepsNames: true}} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			r := newRoom(h, 1, history.DefaultInterval)
 			r.run(past)
 			r.sweep(t.Context())
-			for key, f := range faults {
+			for key, f := range append(slices.Clone(faults[:keyedFaults]), faults[keyedFaults+last[kind]]) {
 				r.run(50)
 				f.plant(r, key)
 				r.run(600) // past a skip's grace

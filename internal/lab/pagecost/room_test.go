@@ -259,6 +259,9 @@ type fault struct {
 	plant      func(r *room, key int)
 }
 
+// keyedFaults is how many of them some record puts a key to, whatever the habits. Those come first.
+const keyedFaults = 9
+
 var faults = []fault{
 	{"misapplied", "misapplied", misdeliver(func(c *replica, e *event) { e.edits[0].N += excess; c.apply(e) })},
 	{"disputed", "disputed", misdeliver(func(c *replica, e *event) { e.build = objects.Canary; c.apply(e) })},

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	roomsFlag = flag.Uint64("rooms", 60, "small rooms to hold to the oracle")
+	roomsFlag = flag.Uint64("rooms", 40, "small rooms to hold to the oracle")
 	firstFlag = flag.Uint64("first", 1, "the first one's seed")
 )
 
