@@ -27,10 +27,10 @@ const (
 	hasCut
 )
 
-type linkFlags [9]*bool
+type linkFlags [10]*bool
 
 func (l *Link) flags() linkFlags {
-	return linkFlags{&l.AtFloor, &l.Sure, &l.Guessed, &l.Contested, &l.Attached, &l.Doubted, &l.Occupied, &l.Inferred, &l.Nameless}
+	return linkFlags{&l.AtFloor, &l.Sure, &l.Guessed, &l.Contested, &l.Attached, &l.Doubted, &l.Occupied, &l.Inferred, &l.Nameless, &l.Faithful}
 }
 
 func (l *Link) counts() [5]*uint64 {

@@ -49,9 +49,11 @@ func (r *Review) beganInPause(l *timeline.Log, pos history.Pos) bool {
 		return false
 	} else if pos > l.End {
 		return l.Tail == source.Sealed && r.beganBy(l.Left)
+	} else if r.q.Since.Replica == "" {
+		return false
 	}
 	next, err := l.At(pos)
-	return err == nil && r.q.Since.Replica != "" && r.beganBy(l.GivenBetween(next).Through)
+	return err == nil && r.beganBy(l.GivenBetween(next).Through)
 }
 
 // beganBy reports whether the range began at some time or before. The zero time is unknown.

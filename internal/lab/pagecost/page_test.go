@@ -88,6 +88,7 @@ func TestAPageReadsNothingOfAQuietPast(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			r := newRoom(h, 1, history.DefaultInterval)
+			r.pace = 1024 // so that its logs are long enough for an index
 			r.run(past)
 			r.sweep(t.Context())
 			for key, f := range append(slices.Clone(faults[:keyedFaults]), faults[keyedFaults+last[kind]]) {
