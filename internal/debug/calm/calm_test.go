@@ -50,7 +50,9 @@ func cut(replicas []string, logs [][]history.Record) (arrivals []Arrival) {
 func take(r *Room, a Arrival, with reducer.Reducer) (Outcome, error) {
 	var replays Replays
 	out, err := r.Take(a, &replays)
-	if err != nil {
+	if out.Differs != "" {
+		return out, out.Differs
+	} else if err != nil {
 		return out, err
 	}
 	return out, replays.Check(with, out.Owed)

@@ -11,5 +11,6 @@
 // A set of events is known by the sum of their digests. A [Room] keeps only the events that some log still lacks,
 // and the newest (window.go), and the values that short records may rest on (values.go, short.go).
 // Where a build is meant to differ, values are compared without those paths (expected.go).
+// Beside a listed split, its damaged keys are compared in another way (damage.go).
 // How long it waits for such a log is in waits.go. A room that the stream didn't see begin needs a [Seed].
 package calm

@@ -13,7 +13,8 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-const errReplay Alarm = "the reducer doesn't reproduce a record"
+// ErrReplay is like Outcome.Differs: the room can go on.
+const ErrReplay Alarm = "the reducer doesn't reproduce a record"
 
 // Replays gathers the records that the reducer must reproduce before their blocks count as calm. It serves many
 // rooms, since a reducer in another process takes hundreds of calls for the cost of a few. The zero value is empty.
@@ -93,7 +94,7 @@ func (r *Replays) respell() {
 			if key := &r.calls[i].Keys[j]; len(key.After) > 0 && string(key.After) != string(recorded.After) && !r.calls[i].Event.Exact {
 				key.After, _ = canon.Value(key.After)
 				if key.After == nil { // and so must not pass for an absent key
-					r.calls[i].Err = errReplay
+					r.calls[i].Err = ErrReplay
 				}
 			}
 		}
@@ -115,7 +116,7 @@ func (r *Replays) Check(with reducer.Reducer, owed Owed) error {
 			whole.Extra = &history.Extra{Build: x.build}
 		}
 		if !x.isReproduced(replayer, &timeline.Entry{Record: &whole, Rounding: canon.Printed}) {
-			return errReplay // a visit meets any error again, and reports it
+			return ErrReplay // a visit meets any error again, and reports it
 		}
 	}
 	return nil

@@ -33,7 +33,10 @@ func (c *comparison) match(at cursor, dot history.Dot, variant uint64) (number i
 			c.known.raise(dot)
 			isSample, c.seen, c.out.Events = c.seen%sampleEvery == 0, c.seen+1, c.out.Events+1
 		} else if c.events[known.number-1].content != content {
-			return 0, errContent
+			hasSameKeys := slices.EqualFunc(o.KeysOf(e), c.keysOf(int(known.number-1)), func(key int32, hash uint64) bool { return o.Keys[key].Hash == hash })
+			if !hasSameKeys || c.warming || c.differ(errContent) != nil {
+				return 0, errContent
+			}
 		}
 	}
 	number = known.number - 1

@@ -17,7 +17,7 @@ func (s *Sweeper) standing(r *room) string {
 	switch f := s.files[r.name]; {
 	case s.streamFor(r) == nil:
 		return "there is no stream"
-	case f != nil && len(f.Splits) > 0:
+	case f.hasSplits():
 		return "it has a listed split"
 	case f.isTroubled():
 		return "it is listed for something else"
@@ -27,6 +27,8 @@ func (s *Sweeper) standing(r *room) string {
 		return "it awaits a seed"
 	case r.unwatched:
 		return "it warms up, or an event still waits"
+	case r.doubted.IsZero():
+		return "it has had no block yet, or a node has listed it"
 	}
 	return "it has yet to be found clear"
 }

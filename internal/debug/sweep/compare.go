@@ -3,6 +3,7 @@ package sweep
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -119,6 +120,7 @@ func (c *comparer) use(ctx context.Context, r *room, w *watch, filed time.Time, 
 	if w.room != nil {
 		var out calm.Outcome
 		err := guarded(func() (err error) {
+			w.room.NoteSplits(w.hasSplit.Load())
 			if err = c.tellExpectations(r, w); err == nil {
 				out, err = take(&b.replays)
 			}
@@ -173,6 +175,9 @@ func (c *comparer) settle(ctx context.Context, prefix string) {
 		c.status.Replayed += uint64(d.owed.Len())
 		switch {
 		case d.room.watch != d.watch:
+		case errors.Is(err, calm.ErrReplay):
+			d.room.debts--
+			c.noteDifference(d.room, calm.ErrReplay, now)
 		case err != nil:
 			c.endWatch(d.room, err, now)
 		default:

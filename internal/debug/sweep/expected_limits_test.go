@@ -127,7 +127,7 @@ func TestASplitStaysListedWhenTheExpectationBeforeItIsWithdrawn(t *testing.T) {
 
 func TestAFileWithNothingLeftInItKeepsNoRoomFromTheStream(t *testing.T) {
 	Equal(t, "an empty one", new(file).isTroubled(), false)
-	for name, f := range map[string]*file{"a split": {Report: Report{Splits: []Finding{{}}}}, "an end to tell": {delisted: []Finding{{}}}, "a post": {unposted: []*posting{{}}}} {
+	for name, f := range map[string]*file{"a laggard": {Report: Report{Behind: []Laggard{{}}}}, "an end to tell": {delisted: []Finding{{}}}, "a post": {unposted: []*posting{{}}}} {
 		Equal(t, "one with "+name, f.isTroubled(), true)
 	}
 }

@@ -50,7 +50,9 @@ func (s *streamed) send(t *testing.T) (calm.Doubt, error) {
 	}
 	var replays calm.Replays
 	out, err := s.room.Take(arrival, &replays)
-	if err == nil {
+	if out.Differs != "" {
+		err = out.Differs
+	} else if err == nil {
 		err = replays.Check(s.reducer, out.Owed)
 	}
 	return out.Doubt, err

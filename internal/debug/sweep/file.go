@@ -81,6 +81,13 @@ func (s *Sweeper) hold(f *file, n notice) {
 // isBlank reports whether there is no file, or only one that inherit has opened to have its room visited.
 func (f *file) isBlank() bool { return f == nil || f.notice.Issued == 0 && (f.answers || f.unread) }
 
+func (f *file) hasSplits() bool { return f != nil && len(f.Splits) > 0 }
+
+// mayDiffer reports whether it has a split that isn't known to have healed.
+func (f *file) mayDiffer() bool {
+	return f != nil && slices.ContainsFunc(f.Splits, func(split Finding) bool { return split.Healed != report.Healed })
+}
+
 func (f *file) age() time.Duration { return time.Since(time.Unix(0, f.notice.Issued)) }
 
 // coverage says which of a room's splits a visit can have seen.

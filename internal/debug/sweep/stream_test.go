@@ -33,6 +33,7 @@ type streams struct {
 	withheld       string        // a room that gets no blocks
 	stuck          string        // a room whose replica b logs nothing
 	unheard        string        // one whose blocks lack that replica
+	settles        bool          // a visit that lists a split leaves nothing open
 	hang           chan struct{} // if set, the reducer waits for it
 }
 
@@ -42,6 +43,8 @@ func (st *streams) watcher() *Watcher {
 	}
 	return &Watcher{Source: st.src, Reducers: Reducers{"": st}}
 }
+
+func (st *streams) listsAll() bool { return st != nil && st.settles }
 
 func (*streams) Name() string { return "streams" }
 
@@ -162,6 +165,26 @@ func TestCalmRoomsGetNoVisitAndASplitIsListedWithItsBlock(t *testing.T) {
 		w.wantNoVisits(rooms[1:], blockEvery)
 		time.Sleep(2 * time.Second)
 		w.wantSplits(rooms[0])
+	})
+}
+
+func TestAListedRoomReturnsToTheStreamAndItsNextSplitIsListedWithItsBlock(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.mu.Lock()
+		w.streams.settles = true
+		w.mu.Unlock()
+		w.misapply(rooms[0])
+		w.count(rooms, 4*blockEvery)
+		before := w.visitsTo(rooms[0])
+		w.count(rooms, 3*healingEvery)
+		if visits := w.visitsTo(rooms[0]) - before; visits < 2 || visits > 3 {
+			t.Errorf("it had %d visits in three minutes", visits)
+		}
+		w.record(rooms[0], 1)
+		w.change(rooms[0], func(r *counters) { r.splitsAt = append(r.splitsAt, r.events) })
+		w.makeBlocks()
+		time.Sleep(2 * time.Second)
+		w.wantSplits(rooms[0], rooms[0])
 	})
 }
 

@@ -267,7 +267,7 @@ func (w *world) visit(by *Sweeper, name string) (visit.Swept, error) {
 			swept.Splits = append(swept.Splits, &report.Culprit{Kind: report.Misapplied, ID: &history.ID{Origin: "a", Seq: seq}, Replica: "b"})
 		}
 	}
-	if len(swept.Splits) == 0 && !swept.Behind && !swept.Again && w.streams != nil {
+	if (len(swept.Splits) == 0 || w.streams.listsAll()) && !swept.Behind && !swept.Again && w.streams != nil {
 		swept.Clear = true
 	}
 	cores, delay, failure := w.cores, w.delay, r.failure

@@ -19,3 +19,16 @@ func TestAStalledReplicaDoesNotHaveTheOthersJudgedPairByPair(t *testing.T) {
 		t.Errorf("a visit made %.0f allocations for each record", each)
 	}
 }
+
+func TestAVisitInDoubtTakesItsFewNewRecordsThoughManyWait(t *testing.T) {
+	const events = 200
+	s := newStage(sim.Config{Events: events, Replicas: 3, Keys: 32, Faults: []sim.Fault{{Kind: sim.Misapplied, Event: events - 1, Replicas: []int{1}, Key: "cold", Add: true}}})
+	s.logs[2] = s.logs[2][:10]
+	sweeper := visit.NewSweeper(s, nil, kv.Reducer{})
+	s.landThrough(events - 10)
+	sweep(t, sweeper)
+	s.landThrough(events)
+	if swept, err := sweeper.Visit(t.Context(), room, visit.Brief{InDoubt: true}); err != nil || len(swept.Splits) != 1 {
+		t.Errorf("it lists %d splits, and is clear: %v, %v", len(swept.Splits), swept.Clear, err)
+	}
+}
