@@ -36,6 +36,7 @@ func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loo
 	defer h.close()
 	sp := s.spelling(room, &h)
 	defer sp.release()
+	defer sp.follow(wants)()
 	blocks, maxBytes, err := s.readShelved(shelf, sp, wants, views, maxBytes)
 	if err != nil {
 		return err

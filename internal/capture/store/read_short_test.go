@@ -125,3 +125,41 @@ func TestAReaderGetsNoRecordsOfAParcelWithABrokenChainOrNoGrounds(t *testing.T) 
 		}
 	})
 }
+
+// follow returns what a follower gets from a position on.
+func (s *shortStore) follow(l *packtest.Log, from, to history.Pos) (read history.Positions) {
+	Check(s.ReadLoose("r", []Want{{l.Replica, 1, from, to}}, math.MaxInt, func(Loose) {}, func(blocks []Block) { read = wantSpans(s.t, blocks, l) }))
+	return read
+}
+
+func TestAFollowersReadGoesOnFromTheLast(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 2500)
+		for from := history.Pos(1); from <= l.End(); {
+			to := min(l.End(), from+history.Pos(random.IntN(9)))
+			if s.send(l, from, to); random.IntN(20) == 0 {
+				Check(s.Flush(t.Context()))
+			}
+			Equal(t, "what is spelled out", s.follow(l, from, to), history.Between(from, to))
+			if random.IntN(20) == 0 {
+				Equal(t, "read again", s.follow(l, from, to).Covers(from, to), true)
+			}
+			from = to + 1
+		}
+	})
+}
+
+func TestWhatIsKeptForAFollowerSpoilsNoOtherRunOfTheSameName(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, old, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 10), packtest.NewKeyedLog("r", "a", 2, 20)
+		s.send(old, 1, 10)
+		s.follow(old, 1, 10)
+		other := openShort(t, vfs.NewMem())
+		other.followed.put(idOf(l, 1), s.followed.take(idOf(old, 1)))
+		other.send(l, 1, 20)
+		Equal(t, "read", other.follow(l, 11, 20), history.Between(1, 20))
+		time.Sleep(time.Minute)
+		wantWhole(t, other.Store, l, 1)
+	})
+}

@@ -29,6 +29,8 @@ type spelling struct {
 	leavesShort bool
 	// unfiled are blocks that are about to be stored, and that a look back takes as it does drafts.
 	unfiled []*short.Decoded
+	// followed is nil unless it is for a follower. It has where each run's records are wanted from.
+	followed map[RunID]history.Pos
 	// It has no memory until it meets a short record.
 	*spellingMemory
 }
@@ -123,7 +125,8 @@ func (sp *spelling) keepValues() {
 // spelledRun is how far a run has been spelled out.
 type spelledRun struct {
 	short.Run
-	floor      history.Pos // Holding.Expired, once that has turned out to matter
+	chain      history.ChainHash // before Next, if all of the last span was sound, and else zero
+	floor      history.Pos       // Holding.Expired, once that has turned out to matter
 	floorChain history.ChainHash
 	filed      []entry // that a look back has listed
 }
@@ -186,7 +189,12 @@ func (sp *spelling) drafted(x *expander, v view) (spans []history.Span, _ error)
 			return nil, err
 		}
 		id := RunID{sp.room, span.Replica, span.Epoch}
-		if delete(sp.runs, id); !complete { // its keys lie in the expander
+		if sp.followed != nil {
+			sp.runs[id].KeepValues()
+		} else {
+			delete(sp.runs, id) // its keys lie in the expander
+		}
+		if !complete {
 			sp.store.doubtDraft(v.draft, id, Stretch{From: span.First, To: span.Last()})
 		}
 	}
@@ -197,7 +205,7 @@ func (sp *spelling) drafted(x *expander, v view) (spans []history.Span, _ error)
 func (sp *spelling) all(b *short.Batch) (spans []history.Span, _ error) {
 	for _, span := range b.Spans {
 		sound, _, err := sp.spell(b, span)
-		if err != nil || len(sound) != 1 || len(sound[0].Records) != len(span.Records) {
+		if err != nil || !span.IsAllIn(sound) {
 			return nil, err
 		}
 		spans = append(spans, sound[0])
@@ -217,15 +225,18 @@ func (sp *spelling) spell(b *short.Batch, span short.Span) (sound []history.Span
 		}
 		sp.runs[id] = run
 	}
+	if sound := sp.resume(id, run, b, span); sound != nil {
+		return sound, true, nil
+	}
 	for retried := false; run.floor < span.Last(); retried = true {
 		if run.floor >= span.First {
 			span = span.After(run.floor, run.floorChain)
 		}
-		sound, err := run.Spell(&sp.speller, b, &span, func(l *short.LookBack, before history.Pos) error { return sp.lookBack(id, run, l, before) })
+		sound, err := sp.spellOnce(id, run, b, &span)
 		if err != nil {
 			return nil, false, err
 		}
-		if len(sound) == 1 && len(sound[0].Records) == len(span.Records) {
+		if span.IsAllIn(sound) {
 			return sound, true, nil
 		}
 		floor := run.floor
@@ -235,6 +246,14 @@ func (sp *spelling) spell(b *short.Batch, span short.Span) (sound []history.Span
 		run.Forget()
 	}
 	return nil, true, nil
+}
+
+func (sp *spelling) spellOnce(id RunID, run *spelledRun, b *short.Batch, span *short.Span) ([]history.Span, error) {
+	sound, err := run.Spell(&sp.speller, b, span, func(l *short.LookBack, before history.Pos) error { return sp.lookBack(id, run, l, before) })
+	if run.chain = span.Chain; !span.IsAllIn(sound) {
+		run.chain = history.ChainHash{}
+	}
+	return sound, err
 }
 
 // floorOf returns the last of a run's positions that it has left out as expired, if any.

@@ -105,7 +105,7 @@ func (s *Spelling) Spans(b *Block, p *Parcel) ([]history.Span, error) {
 			_, err := l.Walk(short.Earliest(before), before-1, func(pos history.Pos) (short.Stretch, error) { return s.at(p, name, pos) })
 			return err
 		})
-		if err != nil || len(sound) != 1 || len(sound[0].Records) != len(span.Records) {
+		if err != nil || !span.IsAllIn(sound) {
 			return nil, errors.Join(ErrUnspelled, err)
 		}
 		spans[i] = sound[0]

@@ -42,6 +42,11 @@ type Record struct {
 // Last is the position of the span's last record.
 func (s *Span) Last() history.Pos { return s.First + history.Pos(len(s.Records)) - 1 }
 
+// IsAllIn reports whether the sound parts of the span have all its records.
+func (s *Span) IsAllIn(sound []history.Span) bool {
+	return len(sound) == 1 && len(sound[0].Records) == len(s.Records)
+}
+
 // After returns what follows one of the span's positions but its last, where the chain hash is given.
 func (s Span) After(pos history.Pos, chain history.ChainHash) Span {
 	s.Gap, s.First, s.Prev, s.Records = 0, pos+1, chain, s.Records[pos+1-s.First:]

@@ -24,7 +24,7 @@ type step struct {
 }
 
 // Need shows it a span's records that follow any shown so far, and which may rest on the known values too.
-func (l *LookBack) Need(b *Batch, records []Record, known Values) {
+func (l *LookBack) Need(b *Batch, records []Record, known ...Values) {
 	for _, r := range records {
 		m := b.model(r)
 		for i := range m.changes {
@@ -32,7 +32,10 @@ func (l *LookBack) Need(b *Batch, records []Record, known Values) {
 			if _, shown := l.sought[c.key]; shown {
 				continue
 			}
-			_, isKnown := known[c.key]
+			isKnown := slices.ContainsFunc(known, func(v Values) bool {
+				_, has := v[c.key]
+				return has
+			})
 			if l.sought == nil {
 				l.sought = map[string]bool{}
 			}
