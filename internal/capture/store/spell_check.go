@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync"
+
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/short"
 )
@@ -14,10 +16,13 @@ const spellingCost = 4
 
 // chainCheck spells out short blocks, which come in order of room.
 type chainCheck struct {
-	store *Store
-	hand  hand
-	room  *spelling
+	store   *Store
+	hand    hand
+	room    *spelling
+	batches []*block.BatchMemory // of the room's unfiled blocks
 }
+
+var batchMemories = sync.Pool{New: func() any { return new(block.BatchMemory) }}
 
 // checkShelved turns what breaks its chain into damage.
 func (c *chainCheck) checkShelved(at location, b Block) error {
@@ -35,7 +40,8 @@ func (c *chainCheck) checkShelved(at location, b Block) error {
 func (c *chainCheck) holdsIn(b *block.Block) (holds bool, err error) {
 	sp, decoded := c.spellingOf(b.Room), new(short.Decoded)
 	if b.IsShort() {
-		decoded.Batch, err = b.Batch()
+		c.batches = append(c.batches, batchMemories.Get().(*block.BatchMemory))
+		decoded.Batch, err = b.BatchIn(c.batches[len(c.batches)-1])
 	} else {
 		decoded.Spans, err = b.Spans()
 	}
@@ -66,6 +72,10 @@ func (c *chainCheck) endRoom() {
 	if c.room != nil {
 		c.room.release()
 	}
+	for _, m := range c.batches {
+		batchMemories.Put(m)
+	}
+	c.batches = nil
 }
 
 func (c *chainCheck) close() {

@@ -28,10 +28,13 @@ func carve[T any](slab *[]T, n int) []T {
 	return (*slab)[start : start : start+n]
 }
 
+// bodiesSection is the last of a short block's.
+const bodiesSection = 2
+
 // BatchMemory holds one decoded batch at a time. The zero value is ready.
 type BatchMemory struct {
 	batch    short.Batch
-	sections [3][]byte
+	sections [bodiesSection + 1][]byte
 	matched  []byte // the bodies, as S2 has left them
 	records  []short.Record
 	first    firstTimes

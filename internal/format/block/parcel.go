@@ -88,11 +88,14 @@ func (s *Spelling) End() {
 
 // Spans is Block.Spans for a parcel's short block. It fails with ErrUnspelled unless all the chains hold.
 func (s *Spelling) Spans(b *Block, p *Parcel) ([]history.Span, error) {
-	decoded, err := s.decode(b)
-	if err != nil {
+	memory := s.batchMemory()
+	pooled := memory.sections[bodiesSection]
+	memory.sections[bodiesSection] = nil // the records point into new ones
+	batch, err := b.BatchIn(memory)
+	if memory.sections[bodiesSection] = pooled; err != nil {
 		return nil, errors.Join(ErrUnspelled, err)
 	}
-	batch := decoded.Batch
+	s.decoded[b] = &short.Decoded{Batch: batch}
 	s.speller.Renew(batch)
 	spans := make([]history.Span, len(batch.Spans))
 	for i := range batch.Spans {
@@ -131,11 +134,7 @@ func (s *Spelling) decode(b *Block) (_ *short.Decoded, err error) {
 	}
 	decoded := new(short.Decoded)
 	if b.short {
-		if s.used == len(s.batches) {
-			s.batches = append(s.batches, new(BatchMemory))
-		}
-		decoded.Batch, err = b.BatchIn(s.batches[s.used])
-		s.used++
+		decoded.Batch, err = b.BatchIn(s.batchMemory())
 	} else {
 		decoded.Spans, err = b.SpansIn(&s.grounds)
 	}
@@ -143,4 +142,11 @@ func (s *Spelling) decode(b *Block) (_ *short.Decoded, err error) {
 		s.decoded[b] = decoded
 	}
 	return decoded, err
+}
+
+func (s *Spelling) batchMemory() *BatchMemory {
+	if s.used++; s.used > len(s.batches) {
+		s.batches = append(s.batches, new(BatchMemory))
+	}
+	return s.batches[s.used-1]
 }

@@ -14,6 +14,7 @@ type Batch struct {
 	numbers map[string]int32
 	keys    []keyValue // by number
 	turn    int        // counts the stretches that have been spelled out, each with its own values
+	looks   int        // counts those that a LookBack has been shown
 }
 
 // keyValue is what the span that is being spelled out has under a key.
@@ -21,6 +22,9 @@ type keyValue struct {
 	key   string
 	value []byte
 	turn  int // in which the value was set
+
+	sought *soughtValue
+	look   int // in which the key was last met
 }
 
 // Span is history.Span for such records. It is never moved.
@@ -85,9 +89,14 @@ func (b *Batch) model(r Record) *model {
 	}
 	start := len(b.changes)
 	m.read, m.isEvent = true, m.open(b.Bodies[r.Body])
-	for c := new(change); m.isEvent && m.next(c); {
+	for m.isEvent && m.unread > 0 {
+		b.changes = append(b.changes, change{})
+		c := &b.changes[len(b.changes)-1] // filled in place, since a copy would wait for its narrow stores
+		if !m.next(c) {
+			b.changes = b.changes[:len(b.changes)-1]
+			break
+		}
 		c.number = b.numberOf(c.key)
-		b.changes = append(b.changes, *c)
 	}
 	m.changes, m.malformed = b.changes[start:], m.in.Failed() || m.short && !m.isEvent
 	return m

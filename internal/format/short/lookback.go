@@ -11,9 +11,16 @@ import (
 // earlier ones, last first, until it is Done. It follows only the keys that it needs, so nothing has to say how
 // far back a record rests, and a run may mix the work of several Shorteners. The zero value is ready.
 type LookBack struct {
-	sought  map[string]bool // false for a key that the records give a value themselves
+	sought  map[string]*soughtValue // nil for a key that is known, or that the records give a value themselves
 	lacking int
 	steps   []step // last first
+}
+
+// soughtValue is one key's.
+type soughtValue struct {
+	isFound bool // where its steps begin
+	value   []byte
+	has     bool // the value, so far
 }
 
 // step is a change that leads to a value.
@@ -21,28 +28,35 @@ type step struct {
 	*model
 	*change
 	limit int
+	of    *soughtValue
 }
 
 // Need shows it a span's records that follow any shown so far, and which may rest on the known values too.
 func (l *LookBack) Need(b *Batch, records []Record, known ...Values) {
+	b.looks++
 	for _, r := range records {
 		m := b.model(r)
 		for i := range m.changes {
-			c := &m.changes[i]
-			if _, shown := l.sought[c.key]; shown {
-				continue
-			}
-			isKnown := slices.ContainsFunc(known, func(v Values) bool {
-				_, has := v[c.key]
-				return has
-			})
-			if l.sought == nil {
-				l.sought = map[string]bool{}
-			}
-			if l.sought[c.key] = c.asLeft && !isKnown; c.asLeft && !isKnown {
-				l.lacking++
+			if k := &b.keys[m.changes[i].number]; k.look != b.looks {
+				k.look = b.looks
+				l.need(&m.changes[i], known)
 			}
 		}
+	}
+}
+
+func (l *LookBack) need(c *change, known []Values) {
+	if _, shown := l.sought[c.key]; shown {
+		return
+	} else if l.sought == nil {
+		l.sought = map[string]*soughtValue{}
+	}
+	isKnown := slices.ContainsFunc(known, func(v Values) bool {
+		_, has := v[c.key]
+		return has
+	})
+	if l.sought[c.key] = nil; c.asLeft && !isKnown {
+		l.sought[c.key], l.lacking = new(soughtValue), l.lacking+1
 	}
 }
 
@@ -70,15 +84,26 @@ func (l *LookBack) Walk(earliest, pos history.Pos, find func(history.Pos) (Stret
 
 // Earlier shows it the records just before all that it has seen.
 func (l *LookBack) Earlier(b *Batch, records []Record) {
+	b.looks++
 	for n := len(records) - 1; n >= 0 && !l.Done(); n-- {
 		m := b.model(records[n])
 		for i := range m.changes {
-			if c := &m.changes[i]; l.sought[c.key] {
-				if l.steps = append(l.steps, step{m, c, Size(b.Bodies[records[n].Body])}); !c.asLeft {
-					l.found(c.key)
-				}
+			c := &m.changes[i]
+			k := &b.keys[c.number]
+			if k.look != b.looks {
+				k.look, k.sought = b.looks, l.sought[c.key]
 			}
+			l.take(step{m, c, Size(b.Bodies[records[n].Body]), k.sought})
 		}
+	}
+}
+
+func (l *LookBack) take(s step) {
+	if s.of == nil || s.of.isFound {
+		return
+	}
+	if l.steps = append(l.steps, s); !s.asLeft {
+		s.of.isFound, l.lacking = true, l.lacking-1
 	}
 }
 
@@ -101,34 +126,36 @@ func (l *LookBack) EarlierValues(left Values) {
 }
 
 func (l *LookBack) give(key string, value []byte) {
-	if l.sought[key] {
-		l.steps = append(l.steps, step{change: &change{key: key, before: value, unchanged: true}})
-		l.found(key)
+	if of := l.sought[key]; of != nil && !of.isFound {
+		l.take(step{change: &change{before: value, unchanged: true}, of: of})
 	}
 }
-
-func (l *LookBack) found(key string) { l.sought[key], l.lacking = false, l.lacking-1 }
 
 // Finish adds the values that it has found, in memory of their own. Only the chains of the records
 // that rest on them can tell whether they are right.
 func (l *LookBack) Finish(known Values) {
-	var value []byte
+	var spare []byte
 	for _, s := range slices.Backward(l.steps) {
-		before, ok := s.before, true
+		before, v := s.before, s.of
 		if s.asLeft {
-			before, ok = known[s.key]
+			before = v.value
 		}
 		switch {
-		case !ok:
-		case s.unchanged && !s.asLeft:
-			known[s.key] = bytes.Clone(before)
+		case s.asLeft && (s.unchanged || !v.has):
 		case s.unchanged:
+			v.value, v.has = bytes.Clone(before), true
 		case !s.short:
-			known[s.key] = bytes.Clone(s.after)
+			v.value, v.has = bytes.Clone(s.after), true
 		default:
-			if value, ok = s.applyEdit(value[:0], before, s.after, s.limit); ok {
-				known[s.key], value = value, known[s.key]
+			var ok bool
+			if spare, ok = s.applyEdit(spare[:0], before, s.after, s.limit); ok {
+				v.value, v.has, spare = spare, true, v.value
 			}
+		}
+	}
+	for key, v := range l.sought {
+		if v != nil && v.has {
+			known[key] = slices.Clip(v.value)
 		}
 	}
 	clear(l.sought)

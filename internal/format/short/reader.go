@@ -22,16 +22,20 @@ func (r *Reader) Open(body []byte) bool {
 }
 
 // ID returns the event's.
-func (r *Reader) ID() history.ID {
-	return history.ID{Origin: unsafe.String(unsafe.SliceData(r.origin), len(r.origin)), Seq: r.seq}
+func (r *Reader) ID() history.ID { return r.id() }
+
+func (e *event) id() history.ID {
+	return history.ID{Origin: unsafe.String(unsafe.SliceData(e.origin), len(e.origin)), Seq: e.seq}
 }
 
 // Payload returns the event's.
 func (r *Reader) Payload() []byte { return r.payload }
 
 // Parents lists the event's.
-func (r *Reader) Parents(yield func(history.ID) bool) {
-	in := field.NewReader(r.head)
+func (r *Reader) Parents(yield func(history.ID) bool) { r.eachParent(yield) }
+
+func (e *event) eachParent(yield func(history.ID) bool) {
+	in := field.NewReader(e.head)
 	in.Bytes()
 	in.Uint()
 	for range in.Count() {
@@ -67,8 +71,10 @@ func (r *Reader) Rest() (_ []byte, ok bool) {
 }
 
 // AppendBare appends the body of an event that has nothing but the extra of this one, whose changes have all been read.
-func (r *Reader) AppendBare(b []byte) []byte {
-	return append(append(b, r.flags, 0, 1, 0, 0, 0), r.in.Rest()...)
+func (r *Reader) AppendBare(b []byte) []byte { return r.appendBare(b) }
+
+func (e *event) appendBare(b []byte) []byte {
+	return append(append(b, e.flags, 0, 1, 0, 0, 0), e.in.Rest()...)
 }
 
 // AppendTime makes a content of a whole body, with a time of zero if it takes one.

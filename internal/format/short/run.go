@@ -1,6 +1,7 @@
 package short
 
 import (
+	"bytes"
 	"strings"
 
 	"example.com/splitpoint/history"
@@ -57,7 +58,7 @@ func (r *Run) Next() history.Pos { return r.next }
 func (r *Run) Forget() { r.next = 0 }
 
 // KeepValues copies those that the next span may need, so that they outlive the records. It returns about what they all take.
-func (r *Run) KeepValues() (bytes int) {
+func (r *Run) KeepValues() (size int) {
 	const perKey = 96
 	if r.next == 0 || r.next == Earliest(r.next) {
 		r.begin(r.next)
@@ -69,7 +70,7 @@ func (r *Run) KeepValues() (bytes int) {
 		if !isKept {
 			r.keptBytes += perKey + len(key)
 		}
-		value = append(old[:0], value...)
+		value = bytes.Clone(value) // records may still point at the old one
 		r.kept[strings.Clone(key)], r.keptBytes = value, r.keptBytes+cap(value)-cap(old)
 	}
 	clear(r.left)

@@ -81,7 +81,7 @@ func (k *Checker) Check(content []byte) bool {
 		return !e.in.Failed() && len(rest) == len(content)-len(body)
 	}
 	// History checks the extra and the time, as those of an event with nothing else.
-	k.bare = append(append(k.bare[:0], e.flags, 0, 1, 0, 0, 0), rest...)
+	k.bare = e.appendBare(k.bare[:0])
 	return k.record.ReadContentUsing(k.bare, &k.extra) == nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -101,12 +102,21 @@ func FuzzSpell(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		sound := new(Checker).Check(content)
-		whole, err := Values{"k1": []byte(`"a value that was left"`)}.Spell(nil, content)
+		left := func() Values { return Values{"k1": []byte(`"a value that was left"`)} }
+		whole, err := left().Spell(nil, content)
 		if len(whole) > Size(content) {
 			t.Fatalf("%d bytes, where %d were stated", len(whole), Size(content))
 		}
 		if err == nil && sound && new(history.Record).ReadContent(whole) != nil {
 			t.Fatal("what is well formed spells no record")
+		}
+		if want := (history.Record{Pos: 1}); err == nil && want.ReadContent(whole) == nil {
+			body, _ := history.SplitContent(content)
+			span := Span{First: 1, Records: []Record{{Time: want.Time}}, Chain: new(history.Chainer).Next(history.ChainHash{}, 1, whole)}
+			got := new(Speller).Spell(&Batch{Bodies: [][]byte{body}}, &span, left().Get)
+			if sound && (len(got) != 1 || !reflect.DeepEqual(got[0].Records[0], want)) {
+				t.Fatalf("a speller gives %+v, for %+v", got, want)
+			}
 		}
 	})
 }

@@ -3,7 +3,6 @@ package short
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"unsafe"
 
 	"example.com/splitpoint/history"
@@ -16,46 +15,51 @@ const mostSpelled = 256 << 20
 // Speller is the one way from a Batch to records. It returns none whose chain it hasn't checked. It only
 // holds memory, so one serves any number of runs, on one goroutine. The zero value is ready.
 type Speller struct {
-	chainer history.Chainer
-	value   []byte
+	chainer     history.Chainer
+	body, value []byte
 
 	// For the current span.
 	batch   *Batch
 	earlier func(key string) []byte
 	spelled int // bytes
 
-	// What the records point into.
+	// What the records point into, apart from their batches and the values that those were given.
 	text    []byte
 	records []history.Record
 	parents []history.ID
 	changes []history.Change
-	// textToCome is the most that the rest of a renewed batch takes, mostly twice too much.
-	textToCome int
+	// textAtOnce is how much of that a renewed batch takes at a time.
+	textAtOnce int
+
+	extra     *history.Extra // the last that was read
+	extraText []byte
 }
 
 // Reset ends the life of all records that it has returned, of the values that they left, and of their batches.
 func (s *Speller) Reset() {
 	s.text, s.records, s.parents, s.changes = s.text[:0], s.records[:0], s.parents[:0], s.changes[:0]
+	s.extra, s.extraText = nil, nil
 }
 
-// Renew has a batch's records lie in memory of their own, which nothing else keeps alive. They don't point into the batch.
+// Renew has a batch's records lie in memory of their own, which is never used again.
 func (s *Speller) Renew(b *Batch) {
 	records, parents, changes := 0, 0, 0
 	for i := range b.Spans {
 		records += len(b.Spans[i].Records)
 	}
-	s.textToCome = 0
+	most := 0 // that the bodies take when whole, which is about thrice their values after
 	for i, body := range b.Bodies {
 		m := b.model(Record{Body: i})
-		m.whole, parents, changes, s.textToCome = nil, parents+m.parents, changes+len(m.changes), s.textToCome+Size(body)+timeBytes
+		m.whole, parents, changes, most = nil, parents+m.parents, changes+len(m.changes), most+Size(body)
 	}
+	s.extra, s.extraText, s.textAtOnce = nil, nil, most/8
 	s.text, s.records = nil, make([]history.Record, 0, records)
 	s.parents, s.changes = make([]history.ID, 0, parents), make([]history.Change, 0, changes)
 }
 
 // Spell returns the parts of a span that are sound, given what its run has left under each key before it.
 // A chain hash is known only at the span's ends and its checkpoints, so each part lies between two of those.
-// Replicas that agree share their records' memory.
+// Replicas that agree share their records' memory. Those point into the batch's bodies, and into the earlier values.
 func (s *Speller) Spell(b *Batch, span *Span, earlier func(key string) []byte) (sound []history.Span) {
 	records := carve(&s.records, len(span.Records))
 	part := history.Span{Replica: span.Replica, Epoch: span.Epoch, Gap: span.Gap, Prev: span.Prev}
@@ -140,58 +144,89 @@ func (s *Speller) isSpelled(m *model) bool {
 }
 
 func (s *Speller) spellAnew(body []byte, m *model, whole *history.Record) (ok bool) {
-	limit := Size(body) + timeBytes
 	if m.malformed || len(body) == 0 || s.spelled > mostSpelled {
 		return false
 	}
-	if s.textToCome > 0 && cap(s.text)-len(s.text) < limit {
-		s.text = make([]byte, 0, limit+s.textToCome/4)
-	}
-	s.textToCome = max(s.textToCome-limit, 0)
-	text := carve(&s.text, limit)[:0]
-	if !m.short {
-		text = append(text, body...)
-	} else if text, ok = s.appendWhole(text, m, limit-timeBytes); !ok {
-		s.text = s.text[:len(s.text)-limit]
-		return false
-	}
-	hash := history.HashBody(text)
-	if body[0]&hasTime != 0 {
-		text = append(text, make([]byte, timeBytes)...)
-	}
-	s.text, s.spelled = s.text[:len(s.text)-limit+len(text)], s.spelled+len(text)
 	*whole = history.Record{Parents: carve(&s.parents, m.parents), Changes: carve(&s.changes, len(m.changes))}
-	if whole.ReadContent(slices.Clip(text)) != nil {
-		return false
+	if m.short {
+		body, ok = s.spellShort(m, whole, Size(body))
+	} else {
+		s.body = AppendTime(append(s.body[:0], body...), body[0])
+		ok = whole.ReadContent(s.keep(s.body)) == nil
 	}
-	m.whole, m.hash = whole, hash
-	return true
+	if ok {
+		m.whole, m.hash, s.spelled = whole, history.HashBody(body), s.spelled+len(body)
+	}
+	return ok
 }
 
-// appendWhole appends the body that a short one stands for, unless that would take b past a limit.
-func (s *Speller) appendWhole(b []byte, m *model, limit int) (_ []byte, ok bool) {
-	b = append(append(b, m.flags), m.head...)
+// spellShort fills in a record that has room for its lists, and returns its body, unless that would pass a limit.
+// Only the values that edits make take new memory.
+func (s *Speller) spellShort(m *model, whole *history.Record, limit int) (body []byte, ok bool) {
+	body = append(append(s.body[:0], m.flags), m.head...)
 	for i := range m.changes {
-		c := &m.changes[i]
+		c, spelled := &m.changes[i], &whole.Changes[i]
 		before := c.before
 		if c.asLeft {
 			if before = s.left(c); len(before) == 0 {
-				return b, false
+				return nil, false
 			}
 		}
-		if b = field.Text(field.Text(b, c.key), before); c.unchanged {
-			b = append(b, 0)
-		} else if s.value, ok = m.applyEdit(s.value[:0], before, c.after, limit-len(b)); ok {
-			b = appendOptional(b, s.value)
+		spelled.Key, spelled.Before = c.key, orNil(before)
+		if body = field.Text(field.Text(body, c.key), before); c.unchanged {
+			body, spelled.After = append(body, 0), spelled.Before
+		} else if s.value, ok = m.applyEdit(s.value[:0], before, c.after, limit-len(body)); ok {
+			body, spelled.After = appendOptional(body, s.value), s.keep(s.value)
 		} else {
-			return b, false
+			return nil, false
 		}
-		if len(b) > limit {
-			return b, false
+		if len(body) > limit {
+			return nil, false
 		}
 	}
-	b = append(b, m.in.Rest()...)
-	return b, len(b) <= limit
+	whole.ID, whole.Payload, whole.Stamped, whole.Parents = m.id(), orNil(m.payload), m.flags&hasTime == 0, whole.Parents[:0]
+	for parent := range m.eachParent {
+		whole.Parents = append(whole.Parents, parent)
+	}
+	whole.Extra, ok = s.extraOf(&m.event)
+	s.body = append(body, m.in.Rest()...)
+	return s.body, ok && len(s.body) <= limit
+}
+
+// extraOf returns that of an event whose changes have been read, which is mostly the last one's.
+func (s *Speller) extraOf(e *event) (_ *history.Extra, ok bool) {
+	rest := e.in.Rest()
+	if e.flags&hasExtra == 0 {
+		return nil, len(rest) == 0
+	} else if s.extra == nil || !bytes.Equal(rest, s.extraText) {
+		s.value = e.appendBare(s.value[:0])
+		end := len(s.value)
+		s.value = AppendTime(s.value, e.flags)
+		var bare history.Record
+		text := s.keep(s.value)
+		if bare.ReadContent(text) != nil {
+			return nil, false
+		}
+		s.extra, s.extraText = bare.Extra, text[end-len(rest):end]
+	}
+	return s.extra, true
+}
+
+// keep returns a copy that lasts as long as the records, or nil for no text.
+func (s *Speller) keep(text []byte) []byte {
+	if s.textAtOnce > 0 && cap(s.text)-len(s.text) < len(text) {
+		s.text = make([]byte, 0, len(text)+s.textAtOnce)
+	}
+	kept := carve(&s.text, len(text))
+	copy(kept, text)
+	return kept
+}
+
+func orNil(text []byte) []byte {
+	if len(text) == 0 {
+		return nil
+	}
+	return text
 }
 
 // carve returns n items from the end of a slab or of a new one, or nil for none. They may have been used before.
