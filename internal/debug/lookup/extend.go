@@ -14,6 +14,7 @@ type Growth struct {
 	Log   *timeline.Log
 	Shelf Shelf
 	To    history.Pos // no segment ends later
+	Lead  *Lead       // optional. Its whole segments are used up.
 }
 
 // draft is a copy of an index, whose new runs and lists are in memory alone. Most are merged away before they are stored.
@@ -34,6 +35,9 @@ func Extend(growths []Growth, deadline time.Time, others []timeline.Skimmed) err
 		d := &draft{Index: *g.Index, log: g.Log, shelf: g.Shelf, to: g.To, rows: map[Run][]row{}, deadline: deadline}
 		d.Runs = slices.Clone(d.Runs)
 		d.Ledger.expire(g.Log.Expired)
+		if err := d.takeLead(g.Lead); err != nil {
+			return err
+		}
 		drafts[i] = d
 	}
 	if err := fill(drafts, others); err != nil {

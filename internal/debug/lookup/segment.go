@@ -45,15 +45,18 @@ func newSegment(log *timeline.Log, from, to history.Pos, width int) (*segment, e
 		return nil, err
 	}
 	size := min(to+1-from, longestSegment)
-	s := &segment{
-		log: log, from: from, to: to, width: width, running: start.State.Lo, lacksRecords: len(log.Lacks(from, to)) > 0,
-		terms: make(row, 0, 2*size), earliest: math.MaxInt64, latest: math.MinInt64, uses: make([]use, 0, size), numbers: make(map[Term]int32, size),
-	}
+	s := emptySegment(from, to, width, start.State.Lo)
+	s.log, s.lacksRecords = log, len(log.Lacks(from, to)) > 0
+	s.terms, s.uses, s.numbers = make(row, 0, 2*size), make([]use, 0, size), make(map[Term]int32, size)
 	if start.Blind || s.lacksRecords {
 		s.add(anything)
 		s.traits, s.earliest, s.latest = hasAnything, math.MinInt64, math.MaxInt64
 	}
 	return s, nil
+}
+
+func emptySegment(from, to history.Pos, width int, running uint64) *segment {
+	return &segment{from: from, to: to, width: width, running: running, earliest: math.MaxInt64, latest: math.MinInt64, numbers: map[Term]int32{}}
 }
 
 func (s *segment) add(term Term) { s.terms = append(s.terms, term.fingerprint(s.width)) }

@@ -19,7 +19,7 @@ import (
 // These are in units, but for mostMissed, which is in run-ups.
 const (
 	// leastCourse is the shortest way that is worth a survey. A query that resumes from marks mostly has less than
-	// leastResumed to go, and wants those records in the cache.
+	// leastResumed to go, and wants those records in the cache. A visit has mostly put them there.
 	leastCourse, leastResumed = 8, 32
 	// mostMissed is how far the pass goes by rounds before the survey pauses, and firstPause for how long it then does.
 	mostMissed, firstPause = 32, 64
@@ -113,7 +113,7 @@ func (p *Pass) plot() *course {
 		return nil
 	}
 	least := leastCourse * p.unit()
-	if p.opt.Cleared != nil {
+	if p.opt.Cleared != nil || p.forest.Room.HoldsItsNews() {
 		least = leastResumed * p.unit()
 	}
 	c := &course{reach: p.Reach()}

@@ -28,7 +28,7 @@ type Clock struct {
 	Through  history.Pos
 	Latest   int64
 	Setbacks []Setback        // in order
-	Unseen   [][2]history.Pos // the ranges that were missing, and may have been filled since
+	Unseen   [][2]history.Pos // the ranges that were missing and may have been filled since, or whose times weren't known
 }
 
 // Setback is a range with records that are older than some earlier record.
@@ -43,10 +43,12 @@ func (s Setback) merge(next Setback) Setback {
 	return Setback{From: s.From, To: next.To, Earliest: min(s.Earliest, next.Earliest), Lag: max(s.Lag, next.Lag)}
 }
 
-// Note takes the time of a log's next saved record.
+// Note takes the time of a log's next saved record, or of a later one if those between are to count as unseen.
 func (c *Clock) Note(pos history.Pos, nanoseconds int64) {
 	if pos <= c.Through {
 		return
+	} else if n := len(c.Unseen); pos > c.Through+1 && n >= mostSetbacks && c.Through-c.Unseen[n-1][1] < setbackRecords {
+		c.Unseen[n-1][1] = pos - 1
 	} else if pos > c.Through+1 {
 		c.Unseen = append(c.Unseen, [2]history.Pos{c.Through + 1, pos - 1})
 	}

@@ -8,7 +8,7 @@
 //
 //	follow     Take the new records of logs that have simply grown. That opens nothing, and is all that most visits do.
 //	advance    Otherwise open the room from a head (heads.go), and pass on from the book's newest state that fits.
-//	index      After that, extend the indexes of long logs,
+//	index      After that, extend the indexes of long logs, with what their leads have digested on the way (leads.go),
 //	preludes   and what logs with no opening restore began with.
 //	retention  Drop the marks of what has expired, and take its content out of the rest.
 //	listing    Have the room listed again, if that may show something new and is worth its cost.

@@ -26,6 +26,8 @@ const (
 // indexing is how far a room's indexes have come.
 type indexing struct {
 	indexesDue map[string]history.Pos // by replica, as in lookup.Index.Due
+	// leads are by replica too. Each has taken the records through its log's anchor in the book.
+	leads map[string]*lookup.Lead
 	// indexesLag says that a visit had no time for all that was due.
 	indexesLag bool
 	// unindexed says that a visit began with much still to index. A full listing would search all that for each cold key.
@@ -48,6 +50,9 @@ func (r *room) skim(behind, indexes bool, deadline time.Time) error {
 		return through(l) >= index.Due(l.Expired)+backlogSegments*index.Segment
 	})
 	r.unindexed = lagsFar && indexes
+	if err := r.catchUpLeads(behind); err != nil {
+		return err
+	}
 	if lagsFar {
 		deadline = time.Now().Add(sweepSlice) // the pass may have used it up
 	} else if behind {
@@ -69,7 +74,7 @@ func (r *room) extendIndexes(behind bool, deadline time.Time) error {
 	for _, l := range logs {
 		if isDue(l) && len(due) < logsAtOnce {
 			r.book().Indexes[l.Replica] = r.indexOf(l)
-			due = append(due, lookup.Growth{Index: r.indexOf(l), Log: l, To: through(l), Shelf: r.book().IndexShelf(r.ctx, l.Replica)})
+			due = append(due, lookup.Growth{Index: r.indexOf(l), Log: l, To: through(l), Shelf: r.book().IndexShelf(r.ctx, l.Replica), Lead: r.leads[l.Replica]})
 		}
 	}
 	switch err := lookup.Extend(due, deadline, r.book().PreludesBulk(r.ctx, r.duePreludes(), through)); {
@@ -77,8 +82,13 @@ func (r *room) extendIndexes(behind bool, deadline time.Time) error {
 		for _, growth := range due {
 			r.book().DropIndex(growth.Log.Replica)
 		}
+		r.leads = nil
 	case err != nil:
 		return err
+	case !behind:
+		if err := r.beginLeads(due); err != nil {
+			return err
+		}
 	}
 	r.indexesLag = slices.ContainsFunc(logs, isDue)
 	r.indexesDue = map[string]history.Pos{}

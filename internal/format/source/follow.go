@@ -15,6 +15,9 @@ const MaxSequel = 1 << 13
 // and Read can tell what.
 var ErrNotPlain = errors.New("the room's logs have not simply grown")
 
+// UnknownTime is that of a followed record which came without its own.
+const UnknownTime = 0
+
 // Sequel is the newest records of a log that its reader knows up to there.
 type Sequel struct {
 	Replica string
@@ -22,8 +25,8 @@ type Sequel struct {
 	From    history.Pos
 
 	// Records run from From to the log's end, or as far as MaxSequel allows if
-	// More is set. Their positions and times are arbitrary, since
-	// replicas that have the same content for an event may share one record.
+	// More is set. Their positions are arbitrary, and their times may be
+	// UnknownTime, since replicas that have the same content for an event may share one record.
 	Records []*history.Record
 	More    bool
 	Chain   history.ChainHash // after the last record, if there are any
