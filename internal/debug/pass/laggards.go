@@ -31,11 +31,11 @@ func (p *Pass) retireLaggard(ended *lane) error {
 }
 
 // retireLaggards ends those that hold back two others, once no lane reads on. It notes their cuts.
+// It is only for a listing, whose pass is unbound. A query relies on its last lanes being ended as the oracle ends them.
 func (p *Pass) retireLaggards(cuts map[history.Place]*history.Cut) error {
-	if p.opt.Oracle || p.opt.ReplayTwins { // which are what this is checked against
+	if p.forest != nil {
 		return nil
 	}
-	defer func(counted int64) { p.Examined = counted }(p.Examined)
 	for len(p.lanes) > 2 {
 		lanes := slices.SortedStableFunc(slices.Values(p.lanes), bySize)
 		if !p.isHeldBack(lanes[len(lanes)-2]) {
