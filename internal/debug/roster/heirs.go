@@ -15,7 +15,7 @@ type Heirs struct {
 // Heirs returns those of a life.
 func (r *Roster) Heirs(life *lineage.Life) (heirs Heirs, _ error) {
 	for _, next := range life.Copies {
-		if next.From.Pos == life.End || life.ReachedAt == life.End && next.Near >= life.Reach {
+		if next.From.Pos == life.End || life.ReachedAt == life.End && next.Near >= life.Had {
 			heirs.Replicas, heirs.IsRead = append(heirs.Replicas, next.Log.Replica), heirs.IsRead || next.Needed
 		}
 	}
