@@ -158,7 +158,8 @@ func (d *damage) seekAlike(wrong *facts.End, found *Finding) bool {
 		return unplaced && d.Parted(e, wrong) && !d.endAlike(e, wrong, found.Keys)
 	}
 	return !slices.ContainsFunc(d.InUse, unknown) && slices.ContainsFunc(d.Extent.Ends, func(e *facts.End) bool {
-		moved := e.Continued && e.Pos == e.Life.Log.End && !d.Descends(wrong.Place(), e.Place()) // its own former name is no other replica
+		isItsFormerName := d.Descends(wrong.Place(), e.Place()) && d.Traced(e.Place(), wrong.Place())
+		moved := e.Continued && e.Pos == e.Life.Log.End && !isItsFormerName
 		goesOn := e.InUse || moved
 		onTheOtherSide := func(s Sighting) bool {
 			return s.Faulty != judge.Neither && !s.Aside && d.Holds(e, s.Incident, 1-s.Faulty)
