@@ -91,6 +91,16 @@ func (f *Facts) StaysInOneReplica(split *judge.Split, incident *judge.Incident) 
 	return false, nil
 }
 
+// ShowsAlone reports whether a lineage's hole would be a split if no other shared its side of an incident, which depends on the pass's rounds.
+// It wouldn't if the event came late for it, or if only its own replica is on the other side.
+func (f *Facts) ShowsAlone(e *End, l Lack, incident *judge.Incident) (bool, error) {
+	if opponent := f.Owners(incident, 1-l.Side); len(f.States) == 0 && opponent.Count == 1 && opponent.Replica == e.Life.Begins.Replica {
+		return false, nil
+	}
+	got, err := f.got(e, l, incident)
+	return !got, err
+}
+
 func (f *Facts) came(l Lack, incident *judge.Incident) (bool, error) {
 	return f.cameFor(f.holders(incident, l.Side), l, incident)
 }
@@ -101,7 +111,7 @@ func (f *Facts) cameFor(holders []*End, l Lack, incident *judge.Incident) (bool,
 	}
 	var sealed []source.Missing
 	for _, e := range holders {
-		if got, err := f.Got(e, l, incident); err != nil {
+		if got, err := f.got(e, l, incident); err != nil {
 			return false, err
 		} else if got {
 			continue
@@ -148,8 +158,8 @@ func (f *Facts) healedUnmatched(incident *judge.Incident, side int) (bool, error
 	return err == nil && late.Intersect(others[0].Lost).Size() > 0, err
 }
 
-// Got reports whether one lineage's replica has a record of an event that its side lacked.
-func (f *Facts) Got(e *End, l Lack, incident *judge.Incident) (bool, error) {
+// got reports whether one lineage's replica has a record of an event that its side lacked.
+func (f *Facts) got(e *End, l Lack, incident *judge.Incident) (bool, error) {
 	if cut, err := f.CutOf(e); err != nil || cut.Has(l.Dot) {
 		return err == nil, err
 	} else if arrived, err := f.ArrivedFor(e); err != nil || arrived.Has(l.Dot) {
