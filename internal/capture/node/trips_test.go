@@ -4,12 +4,14 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/report"
@@ -123,5 +125,31 @@ func TestAFlushWaitsForNoEarlierOne(t *testing.T) {
 		go func() { _, _ = p.reader.FreshHead(p.soon(), "r", nil) }()
 		time.Sleep(trip / 2)
 		p.takesUnder(2*trip, "the second flush", func() { Equal(p.T, "its end", int(Must(p.reader.FreshHead(p.soon(), "r", nil)).Logs[0].End), 3) })
+	})
+}
+
+// The replica that has left has the roll called up to some seconds ago, and the running ones up to now.
+func TestAHealthyRoomReadsTheRegistryOnce(t *testing.T) {
+	withProduct(t, func(p *product) {
+		p.requireRegistry()
+		p.crowd()
+		home := p.host("home")
+		a, b, c := p.load(home, "a", firstStored), p.load(home, "b", firstStored), p.load(home, "c", firstStored)
+		c.unload()
+		time.Sleep(15 * time.Second)
+		a.apply(2, 0)
+		b.apply(2, 0)
+		p.cut("bystander 0", "*")
+		time.Sleep(15 * time.Second)
+		p.fromAfar(p.admin.WithMap(p.reader.Map()))
+		var reads atomic.Int64
+		counting := wire.Traced(p.soon(), func(call wire.Trip) {
+			if call.Name == protocol.ReadRegistry.Name {
+				reads.Add(1)
+			}
+		})
+		asker := ask.Asker{Source: p.reader, OnCluster: true, Reducer: kv.Reducer{}}
+		Equal(p.T, "the outcome", Must(asker.Bisect(counting, ask.Question{Room: "r"})).Outcome, report.Agree)
+		Equal(p.T, "its reads", int(reads.Load()), 1)
 	})
 }
