@@ -25,4 +25,4 @@ In the rig, with a node silent, an `agree`, a muster and a whole roll call each 
 
 ## What it costs
 
-One flag, and a deploy of a new file. Clusters that don't use it keep the wait. Three things still rest on the operator: a credential from before maps listed them, an old copy of `admin.json` that a server records with, and a second database that only the last node has heard of.
+One flag, and a deploy of a new file. Clusters that don't use it keep the wait. Four things still rest on the operator. Each matters only for a server that the last node alone has heard: a credential from before maps listed them, an old copy of `admin.json` to record with, a second database, and a writer of `record` that skips its `open` lines while the database is out of its reach.

@@ -28,3 +28,18 @@ A flush that was begun early belongs to one context, and serves once. Any other 
 ## What failed
 
 **No collection for a small question.** A quarter of a small question's CPU goes to the collection that frees its huge pages for use. With the collector off until 16 MB, and no huge pages before that, page faults went from 2,200 to 4,000. Forty runs in turn took 66.7 and 66.0 ms of CPU, and a larger room 454 and 497.
+
+**Huge pages with no collection,** by advising a goroutine's stack that is then freed, got no huge page. **That collection before connecting,** and not beside it, took 56.7 ms of CPU for 57.7.
+
+**Two spare threads for a node** were to be timed again, by a thousand calls in place of a few pages. Four cores couldn't load a node enough: at an eighth of its cores a head's p99 was 5.7 and 5.6 ms.
+
+## What was left out
+
+- **A flush that the first head begins,** at the node, would save one trip more. The node would have to find the room's writers a second time, and a head is already its dearest call in an old room.
+- **A flush that answers with the head** saves nothing, since the read of its records would then follow it.
+- **A head of a room with expired records waits for all three homes,** for up to half a second, unless the others have missed the third for 1.5 s. Sparing that takes a record of how far a node's clock has ever let it expire.
+- **A refusal for a silent server** still gives a silent node half a second, since that node may have heard the server.
+
+## The flush's tail
+
+Each step of 1,486 flushes was logged in the reader, the nodes and the recorders, on four shared cores. The median took 12 ms, and the slowest twentieth over 75. In those that were read, no step waited for a timer, a round or a dead node. The time lay between a message's sending and its goroutine's running, about 10 ms or more at each of six hops, and most of it in the benchmark's own process, which holds all the recorders beside the generator. A log that has a pack under way takes two saves in a row. With a node down each save is the slower of two fsyncs, and no third can stand in.
