@@ -39,7 +39,7 @@ func AnyFind(timeline.Find) bool { return true }
 // They may have skipped them instead. It gives the lives by where they begin.
 //
 //   - In a late capture, a log with no opening restore has the origins' first events that no lineage has applied.
-//     One that is known to be late also has those that its own events descend from.
+//     One that is known to be late also has those that its own events descend from. One in use that opens with a restore has those that it has heard of.
 //   - A lineage in use has those of its holes that another had before its records begin.
 func (f *Facts) SupposedStarts() (map[history.Place]*history.Cut, error) {
 	starts := map[history.Place]*history.Cut{}
@@ -83,6 +83,15 @@ func (f *Facts) supposeLateStarts(starts map[history.Place]*history.Cut) error {
 		heard = heard.Union(e.Cut.Filled())
 	}
 	unheld := heard.Without(applied)
+	for _, e := range f.InUse {
+		if holes := unheld.Intersect(e.Cut.Filled()); e.Life.Root().Start == timeline.Restored && holes.Size() > 0 {
+			first, err := e.Life.First()
+			if err != nil {
+				return err
+			}
+			starts[e.Life.Begins] = firstsOf(holes.Union(first.Cut))
+		}
+	}
 	for _, e := range f.Extent.Ends {
 		root, start := e.Life.Root(), unheld
 		if root.Start != timeline.Born {
