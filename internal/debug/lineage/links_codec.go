@@ -45,12 +45,13 @@ func (l *Link) positions() [5]*history.Pos {
 func (links Links) MarshalBinary() ([]byte, error) {
 	b := field.Uints(make([]byte, 0, 96*len(links)+1), uint64(len(links)))
 	for i := range links {
-		b = links[i].appendTo(b)
+		b = links[i].AppendTo(b)
 	}
 	return b, nil
 }
 
-func (l *Link) appendTo(b []byte) []byte {
+// AppendTo appends the link as Links has it, after their count.
+func (l *Link) AppendTo(b []byte) []byte {
 	var bits uint64
 	for i, flag := range l.flags() {
 		bits |= uint64(count(*flag)) << i

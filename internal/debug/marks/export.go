@@ -25,7 +25,7 @@ func Copy(ctx context.Context, src source.Source, room string, recent time.Durat
 	if err != nil || book.Head == nil {
 		return nil, err
 	}
-	head := book.loaded
+	head := book.loaded.Mark
 	if recent > 0 && book.keepRecent(recent) {
 		if head.Value, err = encode(book); err != nil {
 			return nil, err
@@ -68,6 +68,9 @@ func (b *Book) keepRecent(recent time.Duration) bool {
 
 // refs lists the entries that a book names.
 func (b *Book) refs() (refs []Ref) {
+	if b.Table.Base.Key != "" {
+		refs = append(refs, b.Table.Base)
+	}
 	for _, page := range b.Head.Pages {
 		refs = append(refs, page.ref())
 	}

@@ -23,8 +23,16 @@ type Guide struct {
 
 // directory is the part of a Book that a Guide needs most. The rest takes far longer to decode.
 type directory struct {
-	Anchors map[string]Anchor
+	Indexed map[string]Anchor
 	Indexes map[string]*lookup.Index
+}
+
+func (b *Book) indexedAnchors() map[string]Anchor {
+	anchors := map[string]Anchor{}
+	for replica := range b.Indexes {
+		anchors[replica] = b.Anchors[replica]
+	}
+	return anchors
 }
 
 // NewGuide returns one for a room.
@@ -44,9 +52,9 @@ func NewGuide(room *timeline.Room) *Guide {
 
 // Guide returns one to the indexes as the book has them now, which spares reading it again.
 func (b *Book) Guide(room *timeline.Room) *Guide {
-	d := &directory{Anchors: map[string]Anchor{}, Indexes: map[string]*lookup.Index{}}
+	d := &directory{Indexed: b.indexedAnchors(), Indexes: map[string]*lookup.Index{}}
 	for replica, index := range b.Indexes {
-		d.Anchors[replica], d.Indexes[replica] = b.Anchors[replica], index.Clone()
+		d.Indexes[replica] = index.Clone()
 	}
 	g := NewGuide(room)
 	g.directory = func() (*directory, error) { return d, nil }
@@ -61,7 +69,8 @@ func (g *Guide) Index(l *timeline.Log) *lookup.Reader {
 	reader, _ := g.readers.Get(l, func() (*lookup.Reader, error) { // which doesn't fail
 		var index *lookup.Index
 		if d, err := g.directory(); err == nil && d.Indexes[l.Replica].IsSound() {
-			if index = d.Indexes[l.Replica]; !d.Anchors[l.Replica].holds(l) {
+			index = d.Indexes[l.Replica]
+			if anchor := d.Indexed[l.Replica]; anchor.Pos < index.Through || !anchor.holds(l) {
 				index, _ = index.Newest(l, 0)
 			}
 		}
