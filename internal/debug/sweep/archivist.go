@@ -164,7 +164,7 @@ func (a *Archivist) keepRoom(ctx context.Context, splits []Finding) (failures er
 	}
 	listed := slices.DeleteFunc(slices.Clone(splits), Finding.isDelisted)
 	pairs := pairWithKept(listed, kept)
-	for i, old := range pairs {
+	for i, old := range slices.Backward(pairs) { // the newest is the one that somebody is paged for
 		failures = errors.Join(failures, a.keep(ctx, &listed[i], old))
 	}
 	for i, old := range kept {

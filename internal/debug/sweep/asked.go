@@ -1,7 +1,6 @@
 package sweep
 
 import (
-	"slices"
 	"time"
 )
 
@@ -31,11 +30,23 @@ func (r *room) mayHaveBacklog() bool {
 	return !r.unswept.IsZero() && (r.visited.IsZero() || r.slices > 0)
 }
 
-// takeAskedFirst takes the oldest room, but one that has been asked about gets every other turn.
-func (l *lane) takeAskedFirst() *room {
+// takeForBacklog gives every other turn to the oldest room. The rest go to one that has been asked about, or else
+// whose records differ, or else whose backlog may be the shortest.
+func (l *lane) takeForBacklog() *room {
+	rank := func(r *room) int {
+		switch {
+		case r.isAsked:
+			return -2
+		case r.isAlarmed && r.differs:
+			return -1
+		}
+		return r.slices
+	}
 	next := 0
-	if !l.oldestsTurn {
-		next = max(slices.IndexFunc(l.queue, func(r *room) bool { return r.isAsked }), 0)
+	for i := 0; i < len(l.queue) && !l.oldestsTurn; i++ {
+		if rank(l.queue[i]) < rank(l.queue[next]) {
+			next = i
+		}
 	}
 	l.oldestsTurn = next > 0
 	return l.take(next)

@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -524,6 +526,48 @@ func TestAnAlarmKeepsItsPlaceThroughAFailedVisitAndABacklog(t *testing.T) {
 		w.change(rooms[0], func(r *counters) { r.failure, r.splitsAt = nil, []uint64{1} })
 		w.count(rooms[2:], blockEvery)
 		w.wantSplits(rooms[:2]...)
+	})
+}
+
+func TestBesideAStreamFewBacklogsGoOnWhileRoomsWait(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		var underWay, most atomic.Int64
+		for _, room := range rooms[10:] {
+			w.change(room, func(r *counters) {
+				r.trouble = func() {
+					most.Store(max(most.Load(), underWay.Add(1)))
+					time.Sleep(time.Second)
+					underWay.Add(-1)
+				}
+			})
+			w.write(room, 100*slice)
+			w.mu.Lock()
+			w.streams.blocks = append(w.streams.blocks, protocol.StreamBlock{Room: room, Data: []byte("no block")})
+			w.streams.filed = append(w.streams.filed, time.Now())
+			w.mu.Unlock()
+		}
+		for _, room := range roomNames(2000)[len(rooms):] { // in doubt, for minutes
+			w.change(room, func(r *counters) { r.trouble = func() { time.Sleep(slowAfter - time.Second) } })
+		}
+		w.count(rooms[:10], 3*blockEvery)
+		most.Store(0)
+		before := w.visitsTo(rooms[10:]...)
+		w.count(rooms[:10], 3*blockEvery)
+		Equal(t, "the most at once", int(most.Load()), leastBacklogWorkers())
+		Equal(t, "they go on", w.visitsTo(rooms[10:]...)-before > 10, true)
+	})
+}
+
+func TestWithNoTimeToSpareFewProofsGoOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, begun := New(Options{}), 0
+		s.streaming, s.quiet.queue = true, []*room{{}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		for _, err := s.awaitTurnToProve(ctx); err == nil; _, err = s.awaitTurnToProve(ctx) {
+			begun++
+		}
+		Equal(t, "proofs", begun, leastProofs)
 	})
 }
 
