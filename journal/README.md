@@ -57,6 +57,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Streaming blocks to the sweeper](streaming-blocks.md) | Which rooms need no visit, and what does the sweeper still spend? |
 | [A stream that keeps up](a-stream-that-keeps-up.md) | What did the sweeper wait for at the peak, and what does a record cost it? |
 | [The sweeper's long day](the-sweepers-long-day.md) | What grew without bound in the sweeper, what do its visits cost the nodes, and what keeps it from its targets? |
+| [The stream goes on](the-stream-goes-on.md) | How does a room stay in the stream through a lost server, a thousand moves or a split? |
 | [The sweeper's driver](the-sweepers-driver.md) | Where does the verdict end and a visit begin, and why do the stages no longer ask who calls? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
 | [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |

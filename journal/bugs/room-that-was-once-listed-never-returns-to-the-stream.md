@@ -9,3 +9,5 @@
 **Test.** `TestAFileWithNothingLeftInItKeepsNoRoomFromTheStream`.
 
 **Cost.** None known.
+
+**Later.** A room with a listed split, healed or not, now [returns too](../the-stream-goes-on.md#options-for-a-listed-room).

@@ -1,0 +1,49 @@
+# The stream goes on
+
+The sweeper's stream could only say that a room was calm, or give it up. A room that it gave up was visited at each change until it had been seeded and had warmed up, which took 30 to 60 s. A lost server did that to each of its rooms, and a listed split did it for good. Only one referral in 40 was a real difference.
+
+Now the stream goes on wherever it can, and raises one doubt for each thing that it leaves out. A doubt costs one visit.
+
+## What each change gained
+
+`bench day --scale 0.02 --rooms 60000 --servers 800 --deploy 4m --sick 0.025 --storm 800 --packed 0 --pages 0.5 --forms hashes --duration 120s --seed 21`, on four cores of a busy machine, one run each. It has 1,200 rooms on 16 servers, so a sick server touches a quarter of them. Visits got cheaper between these runs for other reasons, so only the counts compare.
+
+| Visits for | Going on past a lost server | And waits that end | And going on beside a split |
+| --- | --- | --- | --- |
+| An old snapshot or a replaced run | 355 | 511 | 566 |
+| An event that waits | 397 | 28 | 33 |
+| Records that the stream's node seems to lack | 317 | 16 | 16 |
+| A seed and its warm-up | 233 | 254 | 39 |
+| A listed split, or a doubt beside one | 474 | 391 | 337 |
+
+The first row grew because its visits no longer fall together with the others'. The first column's own gain was measured on an earlier prototype: 61 visits a second fell to 19.
+
+- **A stalled log is only behind** if, on each key, some log has gone on from its value. The rule before wanted every other log to have been there, which no log that has joined since ever has.
+- **A recorder that is back** gets the time for a block. Its records were in the head before they were in the stream, and that passed for a node's hole.
+- **Ended logs** leave a stub of eight bytes. A room with over 1,024 logs never streamed again.
+- **Beside a split,** damaged keys are checked by replay and by each log's own last value. Most of the visits that are left come in a split's first half minute, and few rooms outlive that in so short a day. In `TestAListedRoomReturnsToTheStreamAndItsNextSplitIsListedWithItsBlock` a listed room has one visit a minute.
+
+## Options for a listed room
+
+| Option | Why not, or why |
+| --- | --- |
+| Mask the listing's keys, as for an expectation | Damage spreads to keys that no listing names, and a mask hides a second fault on its key. |
+| Seed it again, and learn the damaged keys | Built first. The seed and warm-up took longer than most such rooms stayed loaded: 391 visits, and 254 for seeds. |
+| Never end the watch | Chosen. |
+| Tell healing from the stream alone | Tried, with a doubt whenever the states were equal. The audit kept finding rooms that healed because a replica had left, which only the roster knows. So a room that differs is also listed once a minute. |
+
+A skip still ends the watch, since the stream's cuts have no holes.
+
+## The audit
+
+`TestTheStreamIsNeverCalmAmidLostServersWhereAVisitListsSomething` delivers generated rooms in runs, with late and lost tails, stalls and old snapshots. After each round in which the stream vouches, a new sweeper must list no split that the last visit didn't.
+
+It found [three](bugs/visit-in-doubt-skips-its-newest-records.md) [older](bugs/replica-behind-an-ended-log-is-not-listed.md) [bugs](bugs/excused-log-hides-a-later-order.md).
+
+## Marks
+
+A page reads all that has no marks. They were due at 16,384 records with time to spare, and at 65,536 on one worker that rested half the time. They are now due at 8,192, or 4,096 within a minute, and at 16,384 on eight workers at any load. Each record is passed once either way, so the price is in openings: 122 visits for marks where there were 15. A busy room's blocks have 8,192 records, so a lower number would change nothing there.
+
+## Backlogs and proofs
+
+Neither may [take the cores from alarms](bugs/backlogs-and-proofs-hold-up-alarms.md) any more. That change has only its tests: on four cores the sweeper kept up with any past that the nodes could take.
