@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -227,5 +228,51 @@ func TestAReaderThatKnowsTheClosedRunsSeesOneComeBetweenThemAndAllExpire(t *test
 			time.Sleep(12 * time.Second)
 		}
 		Equal(t, "expired records", r.logsBy(r.reader)[0].Expired, history.Pos(43))
+	})
+}
+
+func TestASearchPastALogsEndAsksForNoOldRunAgain(t *testing.T) {
+	withLongLog(t, 60, func(r *rig) {
+		head := Must(r.reader.Head(r.soon(), "r"))
+		time.Sleep(time.Second)
+		before := r.reader.BytesRead()
+		for _, ctx := range []context.Context{source.Under(r.soon(), head), r.soon()} {
+			Equal(t, "the position", Must(r.reader.SeekTime(ctx, "r", "a", time.Now())), head.Logs[0].End+1)
+		}
+		if read := r.reader.BytesRead() - before; read > 6*800 {
+			t.Errorf("two searches take %d bytes", read)
+		}
+	})
+}
+
+func TestASearchOfMovedRunsFindsATimeThatALaterRecordPrecedes(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		soon := time.Now().Add(time.Hour)
+		write := func(rec *recorder.Recorder, origin string, times ...time.Time) {
+			log := Must(rec.Log("r", "a"))
+			Check(log.Restore(new(recorder.State)))
+			for i, at := range times {
+				Check(log.Append(&recorder.Event{ID: history.ID{Origin: origin, Seq: uint64(i + 1)}, Payload: []byte("1"), Time: at}))
+			}
+			Check(log.Close())
+			time.Sleep(3 * time.Second)
+		}
+		prompt, late := r.recorder("prompt"), []*recorder.Recorder(nil)
+		for n := range 4 { // each comes after all that follow it, and so moves them
+			name := fmt.Sprint("late-", n)
+			late = append(late, r.recorder(name))
+			r.cut(name, r.names()...)
+			write(late[n], name, soon.Add(time.Duration(n)*time.Minute), time.Now())
+			write(prompt, "prompt"+name, time.Now())
+		}
+		r.heal()
+		for _, rec := range append(late, prompt) {
+			Check(rec.Close(r.soon()))
+		}
+		Equal(t, "the end", Must(r.reader.Head(r.soon(), "r")).Logs[0].End, history.Pos(20))
+		for n, want := range []history.Pos{2, 7, 12, 17, 21} {
+			at := soon.Add(time.Duration(n) * time.Minute)
+			Equal(t, "the position", Must(r.reader.SeekTime(r.soon(), "r", "a", at)), want)
+		}
 	})
 }

@@ -42,3 +42,13 @@ func keepNumbering(ctx context.Context, room string, try func(*view) error) func
 		return source.Moved(moved...)
 	}
 }
+
+// hasAllOfItsHead reports whether a read is under a head, which has no more of a log than some view does.
+func hasAllOfItsHead(ctx context.Context, room string, log *succession.Log) bool {
+	n, isUnder := source.NumberingOf(ctx).(*numbering)
+	if !isUnder || n.view.room != room {
+		return false
+	}
+	then := succession.Find(n.view.logs, log.Replica)
+	return then != nil && then.End <= log.End
+}

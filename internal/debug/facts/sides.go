@@ -63,11 +63,17 @@ func judgedApart(copied *lineage.Life, incident *judge.Incident, side int) bool 
 // Holds reports whether what an incident says of one of its sides is true of a lineage.
 func (f *Facts) Holds(e *End, incident *judge.Incident, side int) bool {
 	at, root := incident.Sides[side], e.Life.Root()
-	switch life := f.Extent.At(at); {
-	case incident.Ended[side]:
-		return e.Life.Place(e.Stop()) == at
+	if incident.Ended[side] {
+		return e.Stop() == at.Pos && e.Life.Begins.Replica == at.Replica
+	}
+	lives := Remembered(&f.sideLives, incident, func() [2]*lineage.Life {
+		return [2]*lineage.Life{f.Extent.At(incident.Sides[0]), f.Extent.At(incident.Sides[1])}
+	})
+	switch life := lives[side]; {
 	case life == nil: // it has expired
 		return at.Pos < root.Base && at.Replica == root.Begins.Replica
+	case !e.Life.MayDescend(life): // as for most of the ends that a room has had
+		return false
 	default:
 		return e.Life.Through(e.Stop(), at) && !slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool {
 			return judgedApart(next, incident, side) && e.Life.Through(e.Stop(), next.Begins)

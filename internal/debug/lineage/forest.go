@@ -341,6 +341,12 @@ func (life *Life) Through(pos history.Pos, at history.Place) bool {
 	return false
 }
 
+// MayDescend is false if Through is for every place in another life. It takes no search.
+func (life *Life) MayDescend(from *Life) bool {
+	isPlanted := life.tree.root != nil && from.tree.root != nil
+	return !isPlanted || life.Log == from.Log || from.tree.enter <= life.tree.enter && life.tree.enter <= from.tree.leave
+}
+
 // Ahead reports whether a test holds for the first and last cuts of this life,
 // or of a needed one that goes on from a later position of it.
 func (life *Life) Ahead(pos history.Pos, test func(first, last *history.Cut) bool) (bool, error) {

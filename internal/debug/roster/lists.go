@@ -142,12 +142,22 @@ func (r *Roster) StaysListed(l *timeline.Log) (bool, error) {
 // ListerOf returns a compared log that lists a replica as a member, and runs, or went on without that one. By its
 // word the replica ran too, whatever its own log says. With no such log it returns nil.
 func (r *Roster) ListerOf(replica string) *timeline.Log {
-	for _, peer := range r.x.Logs {
-		if slices.Contains(peer.Members, replica) && (peer.Running || r.outlasted(peer, replica) && !r.droppedSince(peer, replica)) {
+	for _, peer := range r.listers()[replica] {
+		if peer.Running || r.outlasted(peer, replica) && !r.droppedSince(peer, replica) {
 			return peer
 		}
 	}
 	return nil
+}
+
+func byMember(logs []*timeline.Log) map[string][]*timeline.Log {
+	listers := make(map[string][]*timeline.Log, len(logs))
+	for _, l := range logs {
+		for _, member := range l.Members {
+			listers[member] = append(listers[member], l)
+		}
+	}
+	return listers
 }
 
 // outlasted reports whether a log still gained events over a grace after a replica's last writer had left.

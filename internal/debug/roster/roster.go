@@ -28,17 +28,23 @@ import (
 type Roster struct {
 	x     *scope.Extent
 	lists func() (*lists, error) // read only if they are asked for
+	// listers has, by replica, the compared logs that list it.
+	listers func() map[string][]*timeline.Log
 }
 
 // New reads nothing yet.
 func New(x *scope.Extent) *Roster {
-	return &Roster{x: x, lists: sync.OnceValues(func() (*lists, error) { return readLists(x) })}
+	return &Roster{
+		x:       x,
+		lists:   sync.OnceValues(func() (*lists, error) { return readLists(x) }),
+		listers: sync.OnceValue(func() map[string][]*timeline.Log { return byMember(x.Logs) }),
+	}
 }
 
 // Present lists a room's replicas, in order. It returns apart the logs that ended, and have
 // since expired whole, if two other replicas remain. Such a one has nothing in any range.
 func Present(room *timeline.Room) (replicas []string, departed []*timeline.Log) {
-	replicas = slices.Clone(room.Members)
+	replicas = make([]string, 0, len(room.Logs)+len(room.Members))
 	hasDeparted := map[string]bool{}
 	for _, l := range room.Logs {
 		replicas = append(replicas, l.Replica)
@@ -46,9 +52,14 @@ func Present(room *timeline.Room) (replicas []string, departed []*timeline.Log) 
 			departed, hasDeparted[l.Replica] = append(departed, l), true
 		}
 	}
+	for _, member := range room.Members {
+		if room.Find(member) == nil {
+			replicas = append(replicas, member)
+		}
+	}
 	slices.Sort(replicas)
 	replicas = slices.Compact(replicas)
-	if len(replicas)-len(departed) < 2 {
+	if len(departed) == 0 || len(replicas)-len(departed) < 2 {
 		return replicas, nil
 	}
 	return slices.DeleteFunc(replicas, func(replica string) bool { return hasDeparted[replica] }), departed

@@ -116,8 +116,23 @@ func (l *Log) Wind(c *Clock, through history.Pos) error {
 
 // SeekTime returns the position of the first retained record at or after t, or one past the end.
 func (l *Log) SeekTime(t time.Time) (history.Pos, error) {
+	if l.isAllBefore(t) {
+		return l.End + 1, nil
+	}
 	pos, err := l.seeks.Get(t, func() (history.Pos, error) { return l.Room.src.SeekTime(l.Room.ctx, l.Room.Name, l.Replica, t) })
 	return min(max(pos, l.Expired+1), l.End+1), err
+}
+
+// isAllBefore reports whether the log's clock shows every record to be earlier than some time. That spares
+// a call for each of the logs that a room once had. For a few, the calls take less than the clocks do.
+func (l *Log) isAllBefore(t time.Time) bool {
+	const fewLogs = 32
+	if l.Room.Clocks == nil || len(l.Room.Logs) <= fewLogs || !l.Ended() || !l.Time.Before(t) {
+		return false
+	}
+	clock := l.Room.Clocks(l)
+	mayBeFilled := func(unseen [2]history.Pos) bool { return len(l.Saved(unseen[0], unseen[1])) > 0 }
+	return clock.Through == l.End && time.Unix(0, clock.Latest).Before(t) && !slices.ContainsFunc(clock.Unseen, mayBeFilled)
 }
 
 // LastBy returns the position just before the records that are all later than t, or the log's end.

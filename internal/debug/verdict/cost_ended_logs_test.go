@@ -211,3 +211,23 @@ func TestNoVisitOrPageReadsTheLogsThatARoomOnceHad(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnsweptRoomCostsAboutAsMuchWithMovesAsWithout(t *testing.T) {
+	const moves, between = 12, 300
+	allocations := func(moving bool) float64 {
+		r := newPodRoom()
+		for range moves {
+			if moving {
+				r.move(1, moveByTheGuide)
+			}
+			run(between, "n+1", r.running[0], r.running[1:]...)
+		}
+		r.move(1, moveByTheGuide)
+		r.save()
+		q := verdict.Query{Room: room, Reducer: r.reducer(), Exhaustive: true}
+		return testing.AllocsPerRun(1, func() { Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), r, q))), "agree") })
+	}
+	if still, moving := allocations(false), allocations(true); moving > 2*still {
+		t.Errorf("it takes %v allocations with moves, and %v without", moving, still)
+	}
+}
