@@ -87,8 +87,9 @@ func (h *Healer) causeMayLast(found *finding.Finding) bool {
 
 // mayGoOnUnseen reports whether a lineage that ended with a split's damage may only seem to be out of use.
 func (h *Healer) mayGoOnUnseen(found *finding.Finding) bool {
-	return slices.ContainsFunc(h.Extent.Ends, func(e *facts.End) bool {
-		return !e.InUse && slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool {
+	unhealed := slices.DeleteFunc(slices.Clone(found.Sightings), func(s finding.Sighting) bool { return len(unhealedSides(s)) == 0 })
+	return len(unhealed) > 0 && slices.ContainsFunc(h.Extent.Ends, func(e *facts.End) bool {
+		return !e.InUse && slices.ContainsFunc(unhealed, func(s finding.Sighting) bool {
 			if !h.endsDamaged(e, found, s) {
 				return false
 			}

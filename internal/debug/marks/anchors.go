@@ -1,7 +1,6 @@
 package marks
 
 import (
-	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -25,17 +24,18 @@ type Anchor struct {
 // Fit takes the book back to before whatever has changed in the records that it has read, or else discards it.
 // With ErrOutOfReach it has done neither.
 func (b *Book) Fit(room *timeline.Room) error {
-	replicas := slices.Sorted(maps.Keys(b.Anchors))
+	var replicas []string // those that aren't plainly as they were read
+	for replica, anchor := range b.Anchors {
+		if l := room.Find(replica); l == nil || anchor.Pos != l.End || anchor.Epoch != l.Epoch || anchor.Chain != l.Chain {
+			replicas = append(replicas, replica)
+		}
+	}
+	slices.Sort(replicas)
 	fits := make([]bool, len(replicas))
 	var checks errgroup.Group
 	checks.SetLimit(readsAtOnce)
 	for i, replica := range replicas {
-		anchor := b.Anchors[replica]
-		switch l, err := room.Log(replica); {
-		case err != nil || anchor.Pos > l.End:
-		case anchor.Pos == l.End && anchor.Epoch == l.Epoch: // which takes no read
-			fits[i], _ = anchor.check(l)
-		default:
+		if anchor, l := b.Anchors[replica], room.Find(replica); l != nil && anchor.Pos <= l.End {
 			checks.Go(func() (err error) {
 				fits[i], err = anchor.check(l)
 				return err
@@ -72,9 +72,9 @@ func (a Anchor) tie() timeline.Tie { return timeline.Tie{Pos: a.Pos, Chain: a.Ch
 
 // ReadPast lists the logs of which the book has read more than a head has.
 func (b *Book) ReadPast(head source.Head) (replicas []string) {
-	ends := map[string]history.Pos{}
-	for _, log := range head.Logs {
-		ends[log.Replica] = log.End
+	ends := make(map[string]history.Pos, len(head.Logs))
+	for i := range head.Logs {
+		ends[head.Logs[i].Replica] = head.Logs[i].End
 	}
 	for replica, anchor := range b.Anchors {
 		if anchor.Pos > ends[replica] {

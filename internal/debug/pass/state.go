@@ -94,7 +94,7 @@ func (s *State) finished(life *lineage.Life) (history.Pos, bool) {
 
 // Passed returns the records that lanes have read, by replica.
 func (s *State) Passed() map[string]history.Positions {
-	read := map[string]history.Positions{}
+	read := make(map[string]history.Positions, len(s.Done)+len(s.lanes))
 	maps.Copy(read, s.Done)
 	for _, l := range s.lanes {
 		read[l.At.Replica] = slices.Clone(read[l.At.Replica]).Add(l.Begun, l.At.Pos)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,9 +31,10 @@ type podRoom struct {
 	saved   map[string]int // records
 	moves   int
 
-	mu   sync.Mutex
-	read map[string]bool
-	head source.Head
+	sought atomic.Int64
+	mu     sync.Mutex
+	read   map[string]bool
+	head   source.Head
 }
 
 // A podMove brings an heir to the place of a running replica.
@@ -153,6 +155,11 @@ func (r *podRoom) Checkpoint(ctx context.Context, room, replica string, pos hist
 	return r.Source.Checkpoint(ctx, room, replica, pos)
 }
 
+func (r *podRoom) SeekTime(ctx context.Context, room, replica string, t time.Time) (history.Pos, error) {
+	r.sought.Add(1)
+	return r.Source.SeekTime(ctx, room, replica, t)
+}
+
 // logsRead counts those that some work reads.
 func (r *podRoom) logsRead(work func()) int {
 	r.mu.Lock()
@@ -192,6 +199,11 @@ func askOfPods(t *testing.T, moves int, how podMove) map[string]int {
 		Equal(t, name, got, answer(Must(question.ask(ctx, r, question.Query))))
 		Equal(t, name+" finds the split", strings.Contains(got, "misapplied"), true)
 	}
+	since := bare
+	since.Since.Time = time.Now()
+	r.sought.Store(0)
+	Must(verdict.Bisect(ctx, r, since))
+	read["--since, by its searches,"] = int(r.sought.Load())
 	read["a listing"] = r.logsRead(visitOnce)
 	return read
 }
