@@ -16,9 +16,10 @@ import (
 // share them, for as long as every node that answers holds them as one did then.
 type retirees struct {
 	logs        []*succession.Log
-	describe    func() *protocol.Retired
-	others      int    // logs that the room had
-	by          uint64 // as protocol.HeadRequest.RetiredBy
+	digests     func() *protocol.Retired
+	described   func() []source.Log // the logs, as far as no poll bears on that
+	others      int                 // logs that the room had
+	by          uint64              // as protocol.HeadRequest.RetiredBy
 	someExpired bool
 	version     uint64 // of the map under which their copies were found
 
@@ -58,7 +59,14 @@ func findRetirees(v *view, m *cluster.Map) *retirees {
 		return nil
 	}
 	answers := v.answers
-	r.describe = sync.OnceValue(func() *protocol.Retired {
+	r.described = sync.OnceValue(func() []source.Log {
+		logs := make([]source.Log, len(r.logs))
+		for i, l := range r.logs {
+			logs[i] = l.Describe(true, nil)
+		}
+		return logs
+	})
+	r.digests = sync.OnceValue(func() *protocol.Retired {
 		for _, answer := range answers {
 			own, spares := digestAllBut(retired.Except, answer.Logs)
 			retired.Digests = append(retired.Digests, own, spares)
@@ -130,6 +138,24 @@ func (r *retirees) among(others []*succession.Log) []*succession.Log {
 		logs, left = append(append(logs, left[:before]...), other), left[before:]
 	}
 	return append(logs, left...)
+}
+
+// describer returns succession.Log.Describe for the view's logs, which must be asked about in order. All heads share what it says of a retired one.
+func (v *view) describer(live map[protocol.Session]bool) func(*succession.Log) source.Log {
+	var retired []*succession.Log
+	var described []source.Log
+	if v.retirees != nil {
+		retired, described = v.retirees.logs, v.retirees.described()
+	}
+	return func(l *succession.Log) source.Log {
+		if len(retired) > 0 && retired[0] == l {
+			log := &described[0]
+			if retired, described = retired[1:], described[1:]; len(log.Missing) == 0 { // whose reasons go by the poll
+				return *log
+			}
+		}
+		return l.Describe(v.level == everyone, live)
+	}
 }
 
 // arrivalsOf returns what the nodes have said of a log. Of a retired one they said it only once, so that is longer ago by now.

@@ -75,18 +75,36 @@ func DescribeLists(head *source.Head, logs []*Log) {
 		return names
 	})
 	for i, l := range logs {
-		head.Logs[i].Listed, head.Logs[i].Dropped = l.relistings(names)
+		lists := l.lists.Load()
+		if lists == nil {
+			if lists = l.relistings(names); !lists.dropsUnknown {
+				l.lists.Store(lists)
+			}
+		}
+		head.Logs[i].Listed, head.Logs[i].Dropped = lists.listed, lists.dropped
 	}
 }
 
-// relistings returns source.Log.Listed and Dropped, given the names of the room's logs.
-func (l *Log) relistings(names func() map[protocol.NameDigest]string) (listed time.Time, dropped map[string]source.Drop) {
+// relistings are source.Log.Listed and Dropped. Later heads share those of a retired log.
+type relistings struct {
+	listed       time.Time
+	dropped      map[string]source.Drop
+	dropsUnknown bool // a member that has no log yet
+}
+
+// relistings takes the names of the room's logs.
+func (l *Log) relistings(names func() map[protocol.NameDigest]string) *relistings {
+	all := new(relistings)
 	note := func(name protocol.NameDigest, after history.Pos, at time.Time) {
-		if member, hasLog := names()[name]; hasLog {
-			if dropped == nil {
-				dropped = map[string]source.Drop{}
+		if name == 0 {
+			return
+		}
+		member, hasLog := names()[name]
+		if all.dropsUnknown = all.dropsUnknown || !hasLog; hasLog {
+			if all.dropped == nil {
+				all.dropped = map[string]source.Drop{}
 			}
-			dropped[member] = source.Drop{After: after, At: at}
+			all.dropped[member] = source.Drop{After: after, At: at}
 		}
 	}
 	var earlier protocol.Members
@@ -94,19 +112,19 @@ func (l *Log) relistings(names func() map[protocol.NameDigest]string) (listed ti
 		if !run.lists() {
 			continue
 		}
-		listed = protocol.TimeOf(run.Epoch)
+		all.listed = protocol.TimeOf(run.Epoch)
 		for _, member := range earlier.Without(run.Members) { // if the run had it at first, a relisting follows
 			note(protocol.DigestName(member), run.start()+run.shift, time.Time{})
 		}
 		for _, r := range run.Relistings() {
 			at := protocol.TimeOf(cmp.Or(run.Began, run.Epoch)).Add(r.Age)
-			if note(r.Dropped, run.positionOf(r.Number), at); at.After(listed) {
-				listed = at
+			if note(r.Dropped, run.positionOf(r.Number), at); at.After(all.listed) {
+				all.listed = at
 			}
 		}
 		earlier = run.Members
 	}
-	return listed, dropped
+	return all
 }
 
 // positionOf returns where in the log a run stood at a protocol.Relisting's number.

@@ -72,11 +72,9 @@ func (f *Facts) Holds(e *End, incident *judge.Incident, side int) bool {
 	switch life := lives[side]; {
 	case life == nil: // it has expired
 		return at.Pos < root.Base && at.Replica == root.Begins.Replica
-	case !e.Life.MayDescend(life): // as for most of the ends that a room has had
-		return false
 	default:
-		return e.Life.Through(e.Stop(), at) && !slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool {
-			return judgedApart(next, incident, side) && e.Life.Through(e.Stop(), next.Begins)
+		return e.Life.Passes(e.Stop(), life, at.Pos) && !slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool {
+			return judgedApart(next, incident, side) && e.Life.Passes(e.Stop(), next, next.Base)
 		})
 	}
 }

@@ -332,19 +332,26 @@ func (life *Life) Through(pos history.Pos, at history.Place) bool {
 			continue
 		}
 		above := life.tree.forest.At(at)
-		if above == nil || above.tree.enter >= life.tree.enter || above.tree.leave < life.tree.enter {
-			return false
-		}
-		next := sort.Search(len(above.Copies), func(i int) bool { return above.Copies[i].tree.leave >= life.tree.enter })
-		return at.Pos <= above.Copies[next].From.Pos
+		return above != nil && life.leavesAfter(above, at.Pos)
 	}
 	return false
 }
 
-// MayDescend is false if Through is for every place in another life. It takes no search.
-func (life *Life) MayDescend(from *Life) bool {
-	isPlanted := life.tree.root != nil && from.tree.root != nil
-	return !isPlanted || life.Log == from.Log || from.tree.enter <= life.tree.enter && life.tree.enter <= from.tree.leave
+// Passes is Through for a position of a life that is at hand, which takes no search by name.
+func (life *Life) Passes(pos history.Pos, above *Life, at history.Pos) bool {
+	if life.tree.root == nil || life.Log == above.Log {
+		return life.Through(pos, above.Place(at))
+	}
+	return life.leavesAfter(above, at)
+}
+
+// leavesAfter reports whether a planted life descends from another, by a snapshot that was taken at or after a position.
+func (life *Life) leavesAfter(above *Life, at history.Pos) bool {
+	if above.tree.enter >= life.tree.enter || above.tree.leave < life.tree.enter {
+		return false
+	}
+	next := sort.Search(len(above.Copies), func(i int) bool { return above.Copies[i].tree.leave >= life.tree.enter })
+	return at <= above.Copies[next].From.Pos
 }
 
 // Ahead reports whether a test holds for the first and last cuts of this life,
