@@ -116,6 +116,9 @@ func (j judge) died(replica string) bool {
 
 func (j judge) split(q question, r *report.Report) (Grade, error) {
 	c := r.Culprit
+	if then := j.episodeOf(c, j.To); then.Fault != j.Fault && r.Live != nil && !r.Live.Compared {
+		return j.earlierSplit(then, r)
+	}
 	if err := cmp.Or(j.names(c), locates(c), j.mayCallHealed(c)); err != nil {
 		return Wrong, err
 	}
@@ -135,6 +138,20 @@ func (j judge) split(q question, r *report.Report) (Grade, error) {
 		return Vague, errors.New("it names no key")
 	}
 	return Right, nil
+}
+
+// earlierSplit grades --live's verdict on a whole old room, which it gives if no two running replicas differ.
+// That names the room's first split, and so doesn't answer the page.
+func (j judge) earlierSplit(then *truth, r *report.Report) (Grade, error) {
+	earlier := judge{then, j.period, j.backlogs}
+	err := cmp.Or(earlier.names(r.Culprit), locates(r.Culprit))
+	if r.Lasting != nil {
+		err = cmp.Or(err, j.names(r.Lasting))
+	}
+	if err != nil {
+		return Wrong, err
+	}
+	return Vague, errors.New("it finds no running replicas that differ, and names an earlier split")
 }
 
 // mustKnow reports whether the answer has to cover what happened at some time.

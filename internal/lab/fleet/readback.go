@@ -113,7 +113,7 @@ func readRoom(ctx context.Context, src source.Source, room string) (map[string][
 func passExpired(unread map[string]history.Positions, missing []source.Missing) (passed bool) {
 	for _, m := range missing {
 		if m.Reason == source.Expired && unread[m.Replica].Has(m.From) {
-			unread[m.Replica], passed = unread[m.Replica].Without(history.Between(m.From, m.To)), true
+			unread[m.Replica], passed = unread[m.Replica].Without(history.Between(m.From, max(m.From, m.To))), true
 		}
 	}
 	return passed
