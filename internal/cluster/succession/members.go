@@ -16,24 +16,37 @@ import (
 // of a replica that has left doesn't count, since it names its peers of then.
 // It has left if its log is over, and every log that has outlasted it and has a list leaves it out.
 func Members(logs []*Log) []string {
+	type mention struct {
+		until    uint64 // the latest use of a log that lists the replica
+		isMember bool
+	}
 	var newestList uint64
-	listedUntil := make(map[string]uint64, len(logs))
-	for _, log := range logs {
-		until := log.inUseUntil()
+	mentions, known := make([]mention, 0, len(logs)), make(map[string]int, len(logs))
+	untils, listed := make([]uint64, len(logs)), make([]int, 0, 4*len(logs)) // each list in turn, by its places in mentions
+	for i, log := range logs {
+		untils[i] = log.inUseUntil()
 		for _, member := range log.members() {
-			newestList, listedUntil[member] = max(newestList, until), max(listedUntil[member], until)
+			place, isKnown := known[member]
+			if !isKnown {
+				place, mentions = len(mentions), append(mentions, mention{})
+				known[member] = place
+			}
+			newestList, mentions[place].until, listed = max(newestList, untils[i]), max(mentions[place].until, untils[i]), append(listed, place)
 		}
 	}
 	var members []string
-	for _, log := range logs {
-		until := log.inUseUntil()
-		hasLeft := newestList > until && listedUntil[log.Replica] <= until
-		if !hasLeft {
-			members = append(members, log.members()...)
+	for i, log := range logs {
+		place, isListed := known[log.Replica]
+		hasLeft := newestList > untils[i] && (!isListed || mentions[place].until <= untils[i])
+		for _, member := range log.members() {
+			if m := &mentions[listed[0]]; !hasLeft && !m.isMember {
+				m.isMember, members = true, append(members, member)
+			}
+			listed = listed[1:]
 		}
 	}
 	slices.Sort(members)
-	return slices.Compact(members)
+	return members
 }
 
 // inUseUntil is lastTime, but a log that is open outlasts all that aren't.

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"sort"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
@@ -22,7 +23,7 @@ func (in *inquiry) narrowing() *report.Narrowing {
 	}
 	var outside []source.Missing
 	for _, member := range x.Room.Members {
-		if _, err := x.Room.Log(member); err != nil && !slices.Contains(x.Replicas, member) {
+		if x.Room.Find(member) == nil && !slices.Contains(x.Replicas, member) {
 			n.LeftOut = append(n.LeftOut, report.Log{Replica: member, From: 1})
 			outside = append(outside, source.Missing{Range: source.Range{Replica: member, From: 1}, Reason: source.Gap})
 		}
@@ -63,10 +64,9 @@ func (in *inquiry) comparedThrough(replica string) (last history.Pos, open, isCo
 			last, isCompared = max(last, state.Pos), true
 		}
 	}
-	for _, l := range in.extent.Logs {
-		if l.Replica == replica && l.Part != nil {
-			return l.Part.Last(), l.Part.Open, true
-		}
+	logs := in.extent.Logs
+	if i := sort.Search(len(logs), func(i int) bool { return logs[i].Replica >= replica }); i < len(logs) && logs[i].Replica == replica && logs[i].Part != nil {
+		return logs[i].Part.Last(), logs[i].Part.Open, true
 	}
 	return last, false, isCompared
 }
