@@ -165,6 +165,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [An index of long logs](an-index-of-long-logs.md) | How do pages, diffs and start proofs stop reading whole logs, with the same answers? |
 | [Working by what changed](working-by-what-changed.md) | How do restarts, new maps and new sweepers avoid going over all rooms? |
 | [Retired logs](retired-logs.md) | What do logs that have closed and expired cost a reader? |
+| [Ended logs](ended-logs.md) | What do thousands of moves cost a visit, a page and a head, and why aren't their logs folded? |
 | [What an expired room leaves](stubs.md) | How does it shrink to a stub, and why has that no end? |
 | [Live long rooms](live-long-rooms.md) | What still grew with a room that has an index, once it was live and full of faults? |
 | [A prelude's keys](a-preludes-keys.md) | Why did a split in a live room of 400 million events read 57 MB? |

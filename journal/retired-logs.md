@@ -28,4 +28,4 @@ A poll waits for a room's last home only once an answer shows something expired.
 
 ## What is left
 
-The cost still grows with the deploys: a client's first head, the book's links and anchors, an unswept room's floors, the node's digest and repair's summary, the room's key in the index, and a report's note for each log. A sealed log never counts as retired, and no log or room is deleted.
+[Ended logs](ended-logs.md) has later work and figures. The cost still grows with the deploys: a client's first head, the book's links and anchors, an unswept room's floors, the node's digest and repair's summary, the room's key in the index, and a report's note for each log. A sealed log never counts as retired, and no log or room is deleted.

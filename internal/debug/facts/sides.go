@@ -69,14 +69,13 @@ func (f *Facts) Holds(e *End, incident *judge.Incident, side int) bool {
 	lives := Remembered(&f.sideLives, incident, func() [2]*lineage.Life {
 		return [2]*lineage.Life{f.Extent.At(incident.Sides[0]), f.Extent.At(incident.Sides[1])}
 	})
-	switch life := lives[side]; {
-	case life == nil: // it has expired
+	life := lives[side]
+	if life == nil { // it has expired
 		return at.Pos < root.Base && at.Replica == root.Begins.Replica
-	default:
-		return e.Life.Passes(e.Stop(), life, at.Pos) && !slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool {
-			return judgedApart(next, incident, side) && e.Life.Passes(e.Stop(), next, next.Base)
-		})
 	}
+	return e.Life.Passes(e.Stop(), life, at.Pos) && !slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool {
+		return judgedApart(next, incident, side) && e.Life.Passes(e.Stop(), next, next.Base)
+	})
 }
 
 // Between reports whether two lineages are on an incident's two sides.
