@@ -31,7 +31,7 @@ The later column of each pair also has that day's changes to visits, marks and r
 | Healing is held to the last logs, and to all only if those end equal | 1,000 moves: a bare question | 211 ms, 1,004 logs | 40 ms, 9 logs |
 | A stored cut rules out that an old snapshot carries a split | 1,000 moves with no `from`: `--live` | 1,000 logs | 4 |
 | Later heads leave out closed logs | 1,000 logs | 577 kB | 4 kB |
-| And a long log's closed runs | A test of 60 runs | PLACE_RUNS | Under 4 kB |
+| And a long log's closed runs | A test of 60 runs | 70 kB | Under 4 kB |
 | A search by time takes no new head for an ended log, and one call for all earlier runs | The day: `--since`, pod names | Over 5 s | 2.8 s |
 | And no call where the book's clock is earlier | The same: time in searches | 1,265 ms | 21 ms |
 | A query ends a lane 16 events after it has moved, and not 4,096 | 40 moves, 600 events apart: unswept; `--exhaustive` | 1,130 ms; 3,592 ms | 269 ms; 372 ms |
