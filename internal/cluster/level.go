@@ -33,6 +33,7 @@ package cluster
 //     The roll has an entry for each registry and prefix, and nodes pass on a recorder that too few have heard. The map may have a
 //     `drained` node. A credential may require a registry. A head may leave out closed logs and runs.
 //     A reader may ask for short blocks.
+//     A crowded room's runs may lie in an index as a base and its changes.
 type Level uint8
 
 // TopLevel is the highest level that this program knows. A new cluster starts at it.

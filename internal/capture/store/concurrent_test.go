@@ -127,8 +127,8 @@ func FuzzAcceptedRecords(f *testing.F) {
 func FuzzRoomEntry(f *testing.F) {
 	f.Add(appendRuns(nil, []run{{replica: "a", claim: []byte("x"), filed: Holding{Extents: []Extent{{Restores: []history.Pos{1}}}, Damaged: []Stretch{{From: 1, To: 2}}}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if runs, err := readRuns(encoded); err == nil {
-			Equal(t, "runs", Must(readRuns(appendRuns(nil, runs))), runs)
+		if runs, err := readRuns(nil, encoded, false); err == nil {
+			Equal(t, "runs", Must(readRuns(nil, appendRuns(nil, runs), false)), runs)
 		}
 	})
 }

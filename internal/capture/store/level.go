@@ -29,13 +29,16 @@ func (s *Store) raise(level uint8) error {
 	if err != nil {
 		return s.health.Fail(err)
 	}
-	if version >= levelZeroVersion+level {
-		return nil
+	if version < levelZeroVersion+level {
+		version = levelZeroVersion + level
+		if err := s.index.Set([]byte(index.VersionKey), []byte{version}); err != nil {
+			return s.health.Fail(err)
+		} else if err := s.flushIndex(); err != nil {
+			return err
+		}
 	}
-	if err := s.index.Set([]byte(index.VersionKey), []byte{levelZeroVersion + level}); err != nil {
-		return s.health.Fail(err)
-	}
-	return s.flushIndex()
+	s.journal.takesLayers.Store(version >= levelZeroVersion+layersLevel)
+	return nil
 }
 
 // shortLevel is that from which records may be short.

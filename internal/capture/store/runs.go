@@ -15,31 +15,70 @@ import (
 // longClaim is the size above which a claim gets a key of its own for good, or every save of its room would write it again.
 const longClaim = 1 << 10
 
-// putRuns writes a locked room's runs. Each restart of a recorder adds one. So
-// those that have been succeeded lie apart, and are written only when they change.
-func (r *room) putRuns(batch index.Batch) {
-	batch.Set(namedKey(index.RoomKeys, r.name), r.putOtherRuns(batch))
+// A room's runs lie under two keys, so that a save needn't write those that no longer change. Each restart of a recorder adds
+// such a run, and with pod names so does each move.
+//
+//	index.PastKeys  the runs that others have succeeded; from level 4, in a crowded room, all as they once were
+//	index.RoomKeys  the rest, and the room's last run. These stand in place of any that the first key has too.
+
+// layersLevel is that from which both keys may have a run.
+const layersLevel = 4
+
+// putRuns writes a locked room's runs.
+func (j *journal) putRuns(batch index.Batch, r *room) {
+	batch.Set(namedKey(index.RoomKeys, r.name), j.putPastRuns(batch, r))
 }
 
-// putOtherRuns writes all but each log's newest run, and returns those.
-func (r *room) putOtherRuns(batch index.Batch) []byte {
-	newest, past := make([]byte, 0, 640), []byte(nil)
+// putPastRuns writes the past if that is due, and returns the other runs.
+func (j *journal) putPastRuns(batch index.Batch, r *room) []byte {
 	for i := range r.runs {
 		if run := &r.runs[i]; (len(run.claim) > longClaim || run.apart != nil) && !bytes.Equal(run.claim, run.apart) {
 			run.apart = run.claim
 			batch.Set(runPrefix(index.ClaimKeys, RunID{r.name, run.replica, run.epoch}), run.claim)
 		}
-		if r.isNewest(i) {
-			newest = appendRuns(newest, r.runs[i:i+1])
-		} else {
+	}
+	changed, allBytes, hasSucceeded := r.changedRuns()
+	isLayered := len(r.runs) >= crowd && j.takesLayers.Load()
+	isDue := hasSucceeded
+	if r.sincePast += len(changed); isLayered { // once the changes have cost as much as that will
+		isDue = r.sincePast > allBytes || len(changed) > allBytes/4
+	}
+	if !isDue && !r.pastIsStale {
+		return changed
+	}
+	past, others := make([]byte, 0, allBytes), changed[:0]
+	for i := range r.runs {
+		run, start := &r.runs[i], len(past)
+		if isLayered || run.inPast != 0 || !r.isNewest(i) {
 			past = appendRuns(past, r.runs[i:i+1])
+			run.inPast = xxh3.Hash(past[start:])
+		}
+		if run.inPast == 0 || i+1 == len(r.runs) {
+			others = appendRuns(others, r.runs[i:i+1])
 		}
 	}
-	if hash := xxh3.Hash(past); past != nil && hash != r.past {
-		r.past = hash
+	if r.sincePast, r.pastIsStale = 0, false; len(past) > 0 {
 		batch.Set(namedKey(index.PastKeys, r.name), past)
+	} else {
+		batch.Delete(namedKey(index.PastKeys, r.name))
 	}
-	return newest
+	return others
+}
+
+// changedRuns returns the last run and all that the past lacks as they are, and reports whether another has succeeded any of those.
+func (r *room) changedRuns() (changed []byte, allBytes int, hasSucceeded bool) {
+	changed = make([]byte, 0, 640)
+	for i := range r.runs {
+		start := len(changed)
+		changed = appendRuns(changed, r.runs[i:i+1])
+		allBytes += len(changed) - start
+		if inPast := r.runs[i].inPast; inPast != 0 && i+1 < len(r.runs) && inPast == xxh3.Hash(changed[start:]) {
+			changed = changed[:start]
+		} else if !r.isNewest(i) {
+			hasSucceeded = true
+		}
+	}
+	return changed, allBytes, hasSucceeded
 }
 
 // isNewest reports whether a run is the last of its log.
@@ -47,8 +86,8 @@ func (r *room) isNewest(i int) bool {
 	return i+1 == len(r.runs) || r.runs[i+1].replica != r.runs[i].replica
 }
 
-// loadRuns reads a room, with or without its lock. A run only ever moves from the
-// first key to the second, so a save in between can repeat one but not hide it.
+// loadRuns reads a room, with or without its lock. A run never leaves the past
+// unless it is forgotten, and that is read second, so a save in between can't hide one.
 func loadRuns(x *index.Index, room string) (runs []run, isStub bool, err error) {
 	newest, err := x.Get(namedKey(index.RoomKeys, room))
 	if err == nil && newest == nil {
@@ -60,7 +99,10 @@ func loadRuns(x *index.Index, room string) (runs []run, isStub bool, err error) 
 	}
 	past, err := x.Get(namedKey(index.PastKeys, room))
 	if err == nil {
-		runs, err = readRuns(slices.Concat(past, newest))
+		runs, err = readRuns(nil, newest, false)
+	}
+	if err == nil {
+		runs, err = readRuns(runs, past, true)
 	}
 	slices.SortStableFunc(runs, func(a, b run) int { return a.compare(b.replica, b.epoch) })
 	runs = slices.CompactFunc(runs, func(a, b run) bool { return a.compare(b.replica, b.epoch) == 0 })
@@ -85,13 +127,17 @@ func appendRuns(b []byte, runs []run) []byte {
 	return b
 }
 
-func readRuns(encoded []byte) (runs []run, err error) {
+// readRuns appends those under one key.
+func readRuns(runs []run, encoded []byte, isPast bool) ([]run, error) {
 	for in := field.NewReader(encoded); !in.Done(); {
+		rest := in.Rest()
 		r := run{replica: sharedName(in.View()), epoch: in.Uint(), checkpointed: history.Pos(in.Uint()), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
 		if in.Failed() {
 			return nil, fmt.Errorf("a room's entry: %w", ErrIndex)
 		}
-		r.held = r.filed.clone()
+		if r.held = r.filed.clone(); isPast {
+			r.inPast = xxh3.Hash(rest[:len(rest)-len(in.Rest())])
+		}
 		runs = append(runs, r)
 	}
 	return runs, nil

@@ -113,12 +113,12 @@ func (s *Store) writeStub(name string, prepare func(*room) (Floors, error)) erro
 	}
 	defer s.log.noteBypass()
 	r.isStub = true
-	return s.health.Fail(s.index.Write(func(batch index.Batch) { r.putStub(batch, floors, replaces) }))
+	return s.health.Fail(s.index.Write(func(batch index.Batch) { s.journal.putStub(batch, r, floors, replaces) }))
 }
 
 // putStub writes a locked room's stub, in place of the usual keys if it has those.
-func (r *room) putStub(batch index.Batch, floors Floors, replaces bool) {
-	stub := field.Text(nil, r.putOtherRuns(batch))
+func (j *journal) putStub(batch index.Batch, r *room, floors Floors, replaces bool) {
+	stub := field.Text(nil, j.putPastRuns(batch, r))
 	for _, id := range slices.SortedFunc(maps.Keys(floors), compareRuns) {
 		for _, floor := range floors[id] {
 			encoded, _ := floor.AppendBinary(nil)

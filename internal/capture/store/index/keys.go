@@ -19,8 +19,8 @@ const (
 	MetaKeys    = 'n' // a key of the node's own
 	FeedKey     = "o" // which cursors of the feed hold (feed_stored.go). It takes level 1.
 
-	PastKeys   = 'p' // room: the runs that others have succeeded
-	RoomKeys   = 'r' // room: each log's newest run (runs.go)
+	PastKeys   = 'p' // room: the runs that seldom change (runs.go)
+	RoomKeys   = 'r' // room: the other runs
 	StubKeys   = 's' // room: the same, with its floors, if it has no records (stubs.go). It takes level 4.
 	probeKey   = "u" // only ever deleted: see checkNumbering
 	VersionKey = "v" // of the whole folder (level.go)
