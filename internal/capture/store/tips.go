@@ -90,7 +90,7 @@ func (r *room) catchUp() {
 		for _, p := range d.pieces {
 			if p.ahead {
 				run := r.run(p.replica, p.epoch)
-				run.grew = growth{p.to, r.aheadBy}
+				run.grew, run.grewIn = growth{p.to, r.aheadBy}, r.noted.Load()
 				last := run.held.last()
 				p.ahead, last.To, last.Chain, last.Time = false, p.to, p.chain, p.time
 			}

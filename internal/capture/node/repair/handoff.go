@@ -136,7 +136,7 @@ func (s *survey) askHomes(ctx context.Context, m *cluster.Map, rooms []string, b
 	err := schedule.InSteps(ctx, s.schedule.Reading(schedule.Repair), rooms, func(room string) error {
 		stored, err := s.store.Room(room)
 		held := recordsOf(room, stored)
-		receipts[room] = &receipt{held: held, claims: digestRuns(stored), all: true, shared: maps.Clone(held), checked: before[room].allows(held)}
+		receipts[room] = &receipt{held: held, claims: stored.Digest(), all: true, shared: maps.Clone(held), checked: before[room].allows(held)}
 		p := cluster.PartitionOf(room)
 		homes := slices.DeleteFunc(cluster.Names(m.Homes(p)), func(home string) bool { return failures[home] != nil })
 		if m.MayHandOff(self, p, homes) {
@@ -237,7 +237,7 @@ func (s *survey) letGo(m *cluster.Map, room string, first, second receipt) (gone
 	}
 	if keepsClaims := isCandidate(m, room, s.name); first.all && second.all {
 		gone, err = s.store.Drop(room, keepsClaims, func(now store.Room) bool {
-			return recordsOf(room, now).within(second.checked) && (keepsClaims || digestRuns(now) == first.claims) && s.view.Map().Version == m.Version
+			return recordsOf(room, now).within(second.checked) && (keepsClaims || now.Digest() == first.claims) && s.view.Map().Version == m.Version
 		})
 		if gone {
 			s.handedOff.Add(1)

@@ -68,6 +68,8 @@ type round struct {
 	m      *cluster.Map
 	term   Term
 	cursor protocol.Cursor
+	// had is where it began, if the node is known to have all that the peer had then. It is zero otherwise.
+	had protocol.Cursor
 	// urgent says that the node's word doesn't count until it has what it lacks.
 	urgent bool
 	// followsLoss says that a peer has stopped answering since the last round that was finished.
@@ -163,6 +165,9 @@ func (f *follower) nextRound() *round {
 	f.Map = m.Version
 	r := f.newRound(m, f.Cursor)
 	r.allMarks = !f.patrol.hasMarks && f.Cursor == protocol.Cursor{}
+	if !r.urgent && !r.followsOutage {
+		r.had = f.Cursor
+	}
 	return r
 }
 

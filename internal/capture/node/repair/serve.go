@@ -66,6 +66,7 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 		page, reply.Next.From = rooms[:roomsPerPage], rooms[roomsPerPage]
 	}
 	var memory store.RoomMemory
+	had := store.Cursor{Life: request.HadLife, Serial: request.HadSerial}
 	budget, cut := s.memory/memoryPerPageByte, false
 	err = schedule.InSteps(ctx, s.schedule.Reading(schedule.OfRepair(request.Haste)), page, func(name string) error {
 		if cut {
@@ -80,12 +81,12 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 				return err
 			}
 		}
-		room, err := s.store.RoomIn(&memory, name)
+		room, err := s.store.RunsSince(&memory, name, had)
 		if m.IsHome(cluster.PartitionOf(name), from.Name) {
-			reply.Rooms = append(reply.Rooms, summarize(name, room))
+			reply.Rooms = append(reply.Rooms, summarizeExcerpt(name, room))
 			budget -= int64(len(reply.Rooms[len(reply.Rooms)-1].Held))
 		} else {
-			reply.Rooms = append(reply.Rooms, protocol.Summary{Room: name, Runs: digestRuns(room)})
+			reply.Rooms = append(reply.Rooms, protocol.Summary{Room: name, Runs: room.Digest})
 		}
 		return err
 	})

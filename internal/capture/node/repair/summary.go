@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
-	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
@@ -15,29 +14,36 @@ import (
 )
 
 func summarize(name string, room store.Room) protocol.Summary {
-	held, place := make([]byte, 0, 128), uint64(0)
-	for _, log := range room.Logs {
+	return summarizeExcerpt(name, store.Excerpt{Room: room, Digest: room.Digest()})
+}
+
+func summarizeExcerpt(name string, x store.Excerpt) protocol.Summary {
+	held, n := make([]byte, 0, 128), 0
+	for _, log := range x.Logs {
 		for i := range log.Runs {
 			if run := &log.Runs[i]; len(run.Extents) > 0 || run.Expired > 0 {
 				stretches := readable(run)
-				held = field.Uints(held, place, uint64(run.Expired), uint64(len(stretches)))
+				held = field.Uints(held, x.Place(n), uint64(run.Expired), uint64(len(stretches)))
 				for _, s := range stretches {
 					held = field.Uints(held, uint64(s.From), uint64(s.To))
 				}
 			}
-			place++
+			n++
 		}
 	}
-	return protocol.Summary{Room: name, Runs: digestRuns(room), Held: cbor.ByteString(held)}
+	return protocol.Summary{Room: name, Runs: x.Digest, Held: cbor.ByteString(held)}
 }
 
-func digestRuns(room store.Room) (digest uint64) {
-	for _, log := range room.Logs {
-		for i := range log.Runs {
-			digest += xxh3.HashSeed(log.Runs[i].Claim, xxh3.HashStringSeed(log.Replica, log.Runs[i].Epoch))
+// placesIn appends those of the runs that a summary describes.
+func placesIn(places []uint64, summary protocol.Summary) []uint64 {
+	for in := field.NewReader([]byte(summary.Held)); len(in.Rest()) > 0; {
+		places = append(places, in.Uint())
+		in.Uint()
+		for range 2 * in.Count() {
+			in.Uint()
 		}
 	}
-	return digest
+	return places
 }
 
 // readable returns the positions of a run that this node can serve.
@@ -81,19 +87,19 @@ func isOldest(runs []store.Run) bool {
 }
 
 // lackedBySummary lists the records that a peer has and this node lacks. It
-// reports false if there may be more to copy than records, which takes a Head.
-func lackedBySummary(theirs protocol.Summary, mine store.Room) (parts []protocol.Part, ok bool) {
-	in, place := field.NewReader([]byte(theirs.Held)), uint64(0)
+// reports false if there may be more to copy than records, which takes a Head, or all the room's runs.
+func lackedBySummary(theirs protocol.Summary, mine store.Excerpt) (parts []protocol.Part, ok bool) {
+	in, n := field.NewReader([]byte(theirs.Held)), 0
 	for _, log := range mine.Logs {
 		for i := range log.Runs {
 			peek := in
-			if place++; in.Done() || peek.Uint() != place-1 {
+			if n++; in.Done() || peek.Uint() != mine.Place(n-1) {
 				continue
 			}
 			in = peek
 			run, expired := &log.Runs[i], history.Pos(in.Uint())
 			if expired > run.Expired {
-				if _, base := holdings.ClaimBase(run.Claim); !readable(run).Covers(max(run.Expired, base)+1, expired) || isOldest(log.Runs[i:]) {
+				if _, base := holdings.ClaimBase(run.Claim); mine.Places != nil || !readable(run).Covers(max(run.Expired, base)+1, expired) || isOldest(log.Runs[i:]) {
 					return nil, false
 				}
 			}

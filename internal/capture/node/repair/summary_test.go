@@ -33,7 +33,9 @@ func roomOf(runs []byte) store.Room {
 func FuzzSummary(f *testing.F) {
 	f.Add([]byte{0xff, 0, 0x3c, 7, 0xf7}, []byte{0x0f, 1, 0, 7, 0x62})
 	f.Fuzz(func(t *testing.T, theirs, mine []byte) {
-		lackedBySummary(protocol.Summary{Held: cbor.ByteString(theirs)}, roomOf(mine)) // any bytes will do
+		lackedBySummary(protocol.Summary{Held: cbor.ByteString(theirs)}, store.Excerpt{Room: roomOf(mine)}) // any bytes will do
+
+		placesIn(nil, protocol.Summary{Held: cbor.ByteString(theirs)})
 
 		runs := min(len(theirs), len(mine))
 		var want []protocol.Part
@@ -53,7 +55,7 @@ func FuzzSummary(f *testing.F) {
 			}
 			want = append(want, protocol.PartsOf(protocol.LogID{Room: "r", Replica: "a"}, uint64(i+1), joined)...)
 		}
-		if got, ok := lackedBySummary(summarize("r", roomOf(theirs[:runs])), roomOf(mine[:runs])); !ok || !slices.Equal(got, want) {
+		if got, ok := lackedBySummary(summarize("r", roomOf(theirs[:runs])), store.Excerpt{Room: roomOf(mine[:runs])}); !ok || !slices.Equal(got, want) {
 			t.Errorf("got %v, %v, want %v", got, ok, want)
 		}
 	})
