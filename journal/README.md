@@ -148,6 +148,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The day's tail](the-days-tail.md) | What delayed acknowledgements through a kill and a return, and which fixed costs were worth removing? |
 | [Taking packs cheaply](taking-packs-cheaply.md) | Where does a node's CPU go on a busy day, and why did bundles go? |
 | [Spelling short records out](spelling-short-records.md) | Who turns them back into records, and what do reads, expiry and the merge pay? |
+| [Cheaper reads](cheaper-reads.md) | Why do readers now spell short records out, and what on a node grew with a room's age? |
 | [A store whose retention is full](a-full-store.md) | How do expiry, the index and a backlog get by on a full disk? |
 | [Merging at the peak](merging-at-the-peak.md) | What do blocks, merges and expiry cost a node at the peak, and when do records stay short? |
 | [Sending short records](sending-short-records.md) | Where are short records spelled out, what does a node do that lacks their values, and what does a recorder cost? |
