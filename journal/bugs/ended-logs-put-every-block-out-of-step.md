@@ -2,7 +2,7 @@
 
 **Found by.** A model that profiled the nodes on the long day.
 
-**How it showed.** Gathering and the rewriting that follows it took a fifth to a quarter of the nodes' CPU, with 57 GB free and well under one stored.
+**How it showed.** Gathering and the rewriting that follows it took a sixth to a quarter of the nodes' CPU, with 57 GB free and well under one stored.
 
 **Cause.** There were two. A disk with under a quarter free counted as short of room, though other programs had filled it. And a block counted as out of step if it lacked any log with records, so after one move all of a room's did. Each then had the index walked for every run.
 
