@@ -44,6 +44,8 @@ I had expected a quarter. SHA-256 is a quarter of what is left, and the rest is 
 | [Gathering](bugs/ended-logs-put-every-block-out-of-step.md) | An ended log put every block out of step | Only logs of the block's time count. |
 | [Saving a room](bugs/each-save-writes-every-ended-log.md) | It wrote every log | A base, and the changes since |
 | [Repair's rounds](bugs/repair-compares-every-ended-run.md) | Each listed and hashed every run | Only the runs that grew |
+| The watch for silent logs, 7% of the nodes' CPU with four old rooms | A room with a seal was laid out anew each second in which it got a record | Only for a sealed run's own records |
+| A checkpoint in an early run | It copied all the later runs | Only that one |
 
 ## What is left
 

@@ -36,8 +36,8 @@ func (s *Store) fetchAndLocate(h *hand, id RunID, e entry) (Block, entry, error)
 		return b, e, err
 	}
 	retained := e
-	if held, err := s.logOf(id.Room, id.Replica, id.Epoch); err == nil {
-		retained.From = min(max(e.From, held.run(id).Expired+1), e.To)
+	if held, err := s.runOf(id); err == nil {
+		retained.From = min(max(e.From, held.Expired+1), e.To)
 	}
 	if now, _ := s.current(id, retained); now != e && now.To > 0 { // its file was rewritten meanwhile
 		return s.fetchAndLocate(h, id, now)

@@ -60,8 +60,7 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 			}
 		}
 	}
-	room, err := s.logOf(id.Room, id.Replica, id.Epoch)
-	held = room.run(id)
+	held, err = s.runOf(id)
 	after := best.Pos
 	if pos >= held.Expired { // the floor there beats any earlier checkpoint
 		after = max(after, held.Expired)

@@ -142,6 +142,11 @@ func (g *groundwork) fetchAt(id RunID, pos history.Pos, listed *[]entry) error {
 		}
 		return g.lay(&Block{Data: data}, false)
 	}
+	if len(*listed) == 0 { // a young run mostly begins here, which spares a look at the index
+		if held, err := g.store.runOf(id); err != nil || held.extentAt(pos) == nil {
+			return err
+		}
+	}
 	e, err := g.store.entryAt(id, pos, listed)
 	if err != nil || e.To == 0 {
 		return err
@@ -183,8 +188,8 @@ func (g *groundwork) narrow(c *cutting) {
 
 // checkFloor is for a position that isn't held. Mostly the run begins after it.
 func (g *groundwork) checkFloor(id RunID, pos history.Pos) error {
-	log, err := g.store.logOf(id.Room, id.Replica, id.Epoch)
-	floor := log.run(id).Expired
+	held, err := g.store.runOf(id)
+	floor := held.Expired
 	if err != nil || floor < pos {
 		return err
 	} else if floor > pos {

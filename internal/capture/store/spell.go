@@ -265,8 +265,7 @@ func (sp *spelling) floorOf(id RunID) history.Pos {
 }
 
 func (sp *spelling) learnFloor(id RunID, run *spelledRun) error {
-	log, err := sp.store.logOf(id.Room, id.Replica, id.Epoch)
-	held := log.run(id)
+	held, err := sp.store.runOf(id)
 	if run.floor = held.Expired; len(held.Extents) > 0 {
 		run.floorChain = held.Extents[0].Prev
 	}

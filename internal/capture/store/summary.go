@@ -72,6 +72,17 @@ func (s *Store) logOf(name, replica string, since uint64) (Room, error) {
 	return s.readPart(name, func(r *room) Room { return r.log(replica, since) })
 }
 
+// runOf returns one run, or the zero Run, at a cost that doesn't grow with the others.
+func (s *Store) runOf(id RunID) (Run, error) {
+	held, err := s.readPart(id.Room, func(r *room) Room {
+		if i, found := r.find(id.Replica, id.Epoch); found {
+			return new(RoomMemory).summarize(r.runs[i : i+1])
+		}
+		return Room{}
+	})
+	return held.run(id), err
+}
+
 func (s *Store) readPart(name string, part func(*room) Room) (_ Room, err error) {
 	r := s.rooms.resident(name, false)
 	if r == nil {

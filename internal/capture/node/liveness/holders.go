@@ -152,6 +152,7 @@ func (s *Silence) review(m *cluster.Map, room string) error {
 	}
 	delete(s.open, room)
 	delete(s.unsteady, room)
+	delete(s.outrun, room)
 	for _, log := range logs {
 		s.noteOpenRuns(room, log)
 	}
@@ -177,7 +178,7 @@ func (s *Silence) noteOpenRuns(room string, log *succession.Log) {
 			logs[room] = append(logs[room], log.Replica)
 		}
 		if log.MayBeOutrun(run) {
-			s.unsteady[room] = true
+			s.unsteady[room], s.outrun[room] = true, true
 		}
 	}
 }
@@ -209,8 +210,11 @@ func (s *Silence) reviewStale(ctx context.Context, m *cluster.Map, silences map[
 	if err != nil {
 		return err
 	}
+	since := s.changes
 	if s.changes = (protocol.Cursor{Life: next.Life, Serial: next.Serial}); all || next.From != "" { // any room may have changed
-		changed = slices.Collect(maps.Keys(s.unsteady))
+		return s.reviewDue(ctx, m, slices.Collect(maps.Keys(s.unsteady)))
 	}
-	return s.reviewDue(ctx, m, slices.DeleteFunc(changed, func(room string) bool { return !s.unsteady[room] }))
+	return s.reviewDue(ctx, m, slices.DeleteFunc(changed, func(room string) bool {
+		return !s.unsteady[room] || !s.outrun[room] && !s.mayHaveLostASeal(room, since)
+	}))
 }

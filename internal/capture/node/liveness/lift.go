@@ -40,6 +40,13 @@ func (s *Silence) noteSeals(room string, logs []*succession.Log) {
 	}
 }
 
+// mayHaveLostASeal spares an old room a review for each record, since only a sealed run's own records can undo that.
+func (s *Silence) mayHaveLostASeal(room string, since protocol.Cursor) bool {
+	return s.Rooms.MayHaveChanged(room, since, func(replica string, epoch uint64) bool {
+		return slices.ContainsFunc(s.sealed[room], func(k standingSeal) bool { return k.lift.Claim.Epoch == epoch && k.lift.Log.Replica == replica })
+	})
+}
+
 // liftSeals undoes the seals whose recorders have vouched since: they aren't gone after all.
 func (s *Silence) liftSeals(ctx context.Context) error {
 	var lifts []protocol.LogClaim

@@ -41,6 +41,7 @@ type Silence struct {
 	due     map[string]bool           // rooms to review
 	// unsteady are the rooms in which records can end a silent run or undo a seal, with no change of a claim.
 	unsteady map[string]bool
+	outrun   map[string]bool // those of them that have such a silent run
 	changes  protocol.Cursor // as of the last look at those
 	// unowned has when each log was noticed that came open from a dead recorder's spool. Those share the zero session.
 	unowned map[protocol.LogID]time.Time
@@ -51,6 +52,7 @@ type Silence struct {
 type Rooms interface {
 	Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error)
 	Holding(room string, only *string) (protocol.Holding, error)
+	MayHaveChanged(room string, since protocol.Cursor, run func(replica string, epoch uint64) bool) bool
 }
 
 // SilenceOptions are all required.
@@ -69,7 +71,7 @@ type SilenceOptions struct {
 func NewSilence(options SilenceOptions) *Silence {
 	s := &Silence{
 		SilenceOptions: options, holders: map[protocol.Session]*holder{}, open: map[string][]openRun{}, sealed: map[string][]standingSeal{},
-		due: map[string]bool{}, unsteady: map[string]bool{}, unowned: map[protocol.LogID]time.Time{},
+		due: map[string]bool{}, unsteady: map[string]bool{}, outrun: map[string]bool{}, unowned: map[protocol.LogID]time.Time{},
 	}
 	s.found.Store(new(silent))
 	return s

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 type stillRooms struct {
 	held    protocol.Holding
 	changed []string
+	grown   []uint64 // the epochs of the runs that have changed
 	reads   int
 }
 
@@ -24,6 +26,22 @@ func (r *stillRooms) Changed(protocol.Cursor) ([]string, protocol.Cursor, error)
 func (r *stillRooms) Holding(string, *string) (protocol.Holding, error) {
 	r.reads++
 	return r.held, nil
+}
+
+func (r *stillRooms) MayHaveChanged(_ string, _ protocol.Cursor, isChosen func(string, uint64) bool) bool {
+	return slices.ContainsFunc(r.grown, func(epoch uint64) bool { return isChosen("a", epoch) })
+}
+
+func TestARoomWithASealIsReadAgainOnlyForThatRunsRecords(t *testing.T) {
+	sealed, open := protocol.Claim{Epoch: 1, Tag: 1, Sealed: true}, protocol.Claim{Epoch: 2, Tag: 2, Session: protocol.Session{1}}
+	rooms := &stillRooms{held: protocol.Holding{Logs: []protocol.Log{{Replica: "a", Runs: []protocol.Run{{Claim: sealed}, {Claim: open}}}}}, changed: []string{"r"}}
+	s, m := newSilence(rooms)
+	Check(s.review(m, "r"))
+	for epoch, wantReads := range map[uint64]int{1: 1, 2: 0} {
+		rooms.grown, rooms.reads = []uint64{epoch}, 0
+		Check(s.reviewStale(t.Context(), m, nil, false))
+		Equal(t, "reads", rooms.reads, wantReads)
+	}
 }
 
 func newSilence(rooms Rooms) (*Silence, *cluster.Map) {

@@ -2,6 +2,7 @@ package holdings
 
 import (
 	"iter"
+	"slices"
 
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -53,6 +54,16 @@ func (r *Rooms) List(since protocol.Cursor, withStubs bool) (rooms []string, nex
 		next.From = rooms[len(rooms)-1] + "\x00"
 	}
 	return rooms, next, true, err
+}
+
+// MayHaveChanged reports false only if a room has had nothing since a cursor but records of other runs than the chosen ones.
+func (r *Rooms) MayHaveChanged(room string, since protocol.Cursor, isChosen func(replica string, epoch uint64) bool) bool {
+	memory := roomMemories.Get().(*store.RoomMemory)
+	defer roomMemories.Put(memory)
+	grown, err := r.store.RunsSince(memory, room, store.Cursor{Life: since.Life, Serial: since.Serial})
+	return err != nil || grown.Places == nil || slices.ContainsFunc(grown.Logs, func(log store.Log) bool {
+		return slices.ContainsFunc(log.Runs, func(run store.Run) bool { return isChosen(log.Replica, run.Epoch) })
+	})
 }
 
 // EachChanged gives visit each page of the rooms that have changed since a cursor, and returns where that leaves off.
