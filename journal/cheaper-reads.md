@@ -15,7 +15,7 @@ Figures are from four cores of a machine whose other 28 were busy, and whose hos
 | The reader asks for what it lacks | A round trip for each step back. Not built. |
 | **The node sends blocks as they lie, with the earlier ones that they may rest on** | It goes by headers alone: back to a multiple of 1,024, a checkpoint, a gap, or six minutes. |
 
-[The first prototype](../experiments/readers-spell/README.md) lost because every reader had to know. Now only `Client.Read` does, and it returns whole records whose chains it has checked. The grounds needn't be right: if a chain fails, the reader asks the same node for whole records, and that looks further back or notes the damage. What rests on a floor's values the node spells out at once.
+[The first prototype](../experiments/readers-spell/README.md) lost because every reader had to know. Now only `Client.Read` does, and it returns whole records whose chains it has checked. The grounds needn't be right: if a chain fails, the reader asks the same node for whole records, and that looks further back or notes the damage. What rests on a floor's values, or on over 2 MB of blocks, the node spells out at once.
 
 `BenchmarkAStoreIsRead`, with 1,200 rooms of small values and two minutes of records, reads the end of every log. These are for each record that was asked for, from one run:
 

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/pack/packtest"
@@ -39,5 +40,21 @@ func TestANodeSpellsOutOnlyWhatItsReaderCannot(t *testing.T) {
 			Equal(t, "the value before", string(last.Records[pos-last.First()].Changes[0].Before), fmt.Sprint(pos-1))
 			Equal(t, "reads of whole records", r.work(protocol.Read.Method).Calls, wholeReads)
 		}
+	})
+}
+
+func TestAQuietLogsEndIsFetchedOnceForAVisit(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		r.retain(7 * 24 * time.Hour)
+		rec := r.recorder("recorder")
+		for pos := 1; pos <= 100; pos++ {
+			r.save(rec, "r", pos, pos, "x")
+			Check(r.hosts["n0"].node.Store().Flush(r.soon()))
+		}
+		visit := client.ForVisit(r.soon(), "r")
+		for _, from := range []history.Pos{1, 100} {
+			Must(r.reader.Read(visit, "r", []source.Range{{Replica: "a", From: from, To: 100}}))
+		}
+		Equal(t, "calls", r.work(protocol.ReadShort.Method).Calls, uint64(1))
 	})
 }

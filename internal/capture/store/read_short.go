@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -19,14 +18,17 @@ import (
 // oldestGround is how long before a block its grounds may have arrived, unless a recorder was that far behind.
 const oldestGround = pack.LongestBasis + time.Minute
 
-// errFloor says that some records rest on what only their floor keeps.
-var errFloor = errors.New("the grounds have expired")
+// mostGroundBytes is passed only by large records, whose recorders begin anew far sooner than a header shows.
+const mostGroundBytes = 2 << 20
+
+// errNoGrounds says that those are too large, or that some records rest on what only their floor keeps.
+var errNoGrounds = errors.New("the grounds can't be sent")
 
 // ReadShort is ReadSome for a block.Parcel. It stops once its short blocks pass a block.Weight, which it returns.
 // Of the grounds, a reader may use no more than the values that they leave.
 func (s *Store) ReadShort(room string, wants []Want, maxBytes, maxWeight int) (blocks, grounds []Block, weight int, err error) {
 	blocks, grounds, weight, err = s.readWithGrounds(room, wants, maxBytes, maxWeight)
-	if errors.Is(err, errFloor) {
+	if errors.Is(err, errNoGrounds) {
 		blocks, weight, err = s.ReadSome(room, wants, maxBytes, maxWeight/2)
 		return blocks, nil, 2 * weight, err
 	}
@@ -45,13 +47,13 @@ func (s *Store) readWithGrounds(room string, wants []Want, maxBytes, maxWeight i
 	if blocks, err = s.read(sp, wants, maxBytes); err != nil || !slices.ContainsFunc(blocks, func(b Block) bool { return block.IsShort(b.Data) }) {
 		return blocks, nil, 0, err
 	}
-	g := groundwork{spelling: sp, spans: map[RunID][]laidSpan{}}
+	g := groundwork{spelling: sp, spans: map[RunID][]laidSpan{}, ends: map[runPos]laidSpan{}, left: min(maxBytes, mostGroundBytes)}
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		err = g.lay(&blocks[i], true)
 	}
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		for n, b := 0, blocks[i].Opened; n < len(b.Extents) && b.IsShort() && err == nil; n++ {
-			err = g.underpin(laidSpan{Extent: &b.Extents[n], arrived: g.arrivalOf(&blocks[i])})
+			err = g.underpin(laidSpan{Extent: &b.Extents[n], arrived: g.arrivalOf(&blocks[i])}, b)
 		}
 	}
 	return blocks, g.grounds, maxWeight - sp.allowance, err
@@ -61,7 +63,14 @@ func (s *Store) readWithGrounds(room string, wants []Want, maxBytes, maxWeight i
 type groundwork struct {
 	*spelling
 	spans   map[RunID][]laidSpan // of the blocks and the grounds so far
+	ends    map[runPos]laidSpan  // the same, by their last positions
 	grounds []Block
+	left    int // bytes for more of those
+}
+
+type runPos struct {
+	RunID
+	pos history.Pos
 }
 
 type laidSpan struct {
@@ -86,23 +95,25 @@ func (g *groundwork) lay(b *Block, isWanted bool) (err error) {
 	}
 	for i := range b.Opened.Extents {
 		e := &b.Opened.Extents[i]
-		id := RunID{g.room, e.Replica, e.Epoch}
-		g.spans[id] = append(g.spans[id], laidSpan{e, g.arrivalOf(b), isWanted && b.Opened.IsShort()})
+		id, s := RunID{g.room, e.Replica, e.Epoch}, laidSpan{e, g.arrivalOf(b), isWanted && b.Opened.IsShort()}
+		g.spans[id], g.ends[runPos{id, e.Last}] = append(g.spans[id], s), s
 	}
-	if !isWanted {
-		g.grounds = append(g.grounds, *b)
+	if isWanted {
+		return nil
+	} else if g.grounds, g.left = append(g.grounds, *b), g.left-len(b.Data); g.left < 0 {
+		return errNoGrounds
 	}
 	return nil
 }
 
-// underpin lays all that a span may rest on.
-func (g *groundwork) underpin(top laidSpan) error {
+// underpin lays all that one of a block's spans may rest on.
+func (g *groundwork) underpin(top laidSpan, of *block.Block) error {
 	id, earliest := RunID{g.room, top.Replica, top.Epoch}, short.Earliest(top.First)
 	var listed []entry
 	for s := top; s.Gap == 0 && s.First > earliest; {
 		pos := s.First - 1
 		if s = g.laidAt(id, pos); s.Extent == nil {
-			if err := g.fetchAt(id, pos, &listed); err != nil {
+			if err := g.fetchAt(id, pos, of, &listed); err != nil {
 				return err
 			} else if s = g.laidAt(id, pos); s.Extent == nil {
 				return g.checkFloor(id, pos)
@@ -117,6 +128,9 @@ func (g *groundwork) underpin(top laidSpan) error {
 }
 
 func (g *groundwork) laidAt(id RunID, pos history.Pos) laidSpan {
+	if s, ends := g.ends[runPos{id, pos}]; ends {
+		return s
+	}
 	for _, s := range g.spans[id] {
 		if s.First <= pos && pos <= s.Last {
 			return s
@@ -126,8 +140,8 @@ func (g *groundwork) laidAt(id RunID, pos history.Pos) laidSpan {
 }
 
 // fetchAt lays the block that holds a record, if there is one.
-func (g *groundwork) fetchAt(id RunID, pos history.Pos, listed *[]entry) error {
-	views := g.store.views(g.room, g.wantsBeside(id, pos)...)
+func (g *groundwork) fetchAt(id RunID, pos history.Pos, top *block.Block, listed *[]entry) error {
+	views := g.store.views(g.room, g.wantsBeside(id, pos, top)...)
 	defer g.store.drafter.closeViews(views)
 	for i, v := range views {
 		if !inViews(views[i:i+1], Want{id.Replica, id.Epoch, pos, pos}) {
@@ -158,19 +172,16 @@ func (g *groundwork) fetchAt(id RunID, pos history.Pos, listed *[]entry) error {
 	return g.lay(&b, false)
 }
 
-// wantsBeside asks for a record, and for the one before each other run's spans, since one block of a draft serves them all.
-func (g *groundwork) wantsBeside(id RunID, pos history.Pos) []Want {
+// wantsBeside asks for a record, and for those that a block's other spans lack before them, since one block of a draft serves them all.
+func (g *groundwork) wantsBeside(id RunID, pos history.Pos, top *block.Block) []Want {
 	wants := []Want{{id.Replica, id.Epoch, pos, pos}}
-	for other := range g.spans {
-		if first := g.firstOf(other); other != id && first > short.Earliest(first) {
-			wants = append(wants, Want{other.Replica, other.Epoch, first - 1, first - 1})
+	for i := range top.Extents {
+		e := &top.Extents[i]
+		if other := (RunID{g.room, e.Replica, e.Epoch}); other != id && e.First > short.Earliest(e.First) && g.ends[runPos{other, e.First - 1}].Extent == nil {
+			wants = append(wants, Want{e.Replica, e.Epoch, e.First - 1, e.First - 1})
 		}
 	}
 	return wants
-}
-
-func (g *groundwork) firstOf(id RunID) history.Pos {
-	return slices.MinFunc(g.spans[id], func(x, y laidSpan) int { return cmp.Compare(x.First, y.First) }).First
 }
 
 // narrow leaves, of a piece whose end has been laid, what that may rest on.
@@ -193,11 +204,11 @@ func (g *groundwork) checkFloor(id RunID, pos history.Pos) error {
 	if err != nil || floor < pos {
 		return err
 	} else if floor > pos {
-		return errFloor
+		return errNoGrounds
 	}
 	kept, err := loadFloorValues(g.store.index, id, pos)
 	if len(kept) > 0 {
-		return errFloor
+		return errNoGrounds
 	}
 	return err
 }

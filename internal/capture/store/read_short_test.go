@@ -163,3 +163,13 @@ func TestWhatIsKeptForAFollowerSpoilsNoOtherRunOfTheSameName(t *testing.T) {
 		wantWhole(t, other.Store, l, 1)
 	})
 }
+
+func TestANodeSpellsOutWhatHasLargeGrounds(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 60)
+		s.shelve(l, 1, 60, 10)
+		blocks, grounds, _, err := s.ReadShort("r", []Want{{"a", 1, 51, 60}}, 1000, math.MaxInt)
+		Equal(t, "read", wantSpans(t, Must(blocks, err), l), history.Between(51, 60))
+		Equal(t, "grounds", len(grounds), 0)
+	})
+}

@@ -17,8 +17,8 @@ import (
 // Its search and its verdicts go over the same few blocks, so those are fetched once. See journal/time-to-a-page.md.
 
 const (
-	// A question keeps its first blocks, up to both of these. Any more are a scan's.
-	keptBlocks, keptBytes = 64, 4 << 20
+	// A question keeps its first blocks, up to both of these. Any more are a scan's. A quiet log's end takes hundreds.
+	keptBlocks, keptBytes = 512, 4 << 20
 	// recentView is how long a view is trusted to say whom a flush should ask.
 	recentView = 100 * time.Millisecond
 )
@@ -66,8 +66,8 @@ func (l *learnt) keep(blocks []fetched) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, b := range blocks {
-		if len(l.blocks) < keptBlocks && l.bytes+len(b.encoded) <= keptBytes {
-			l.blocks, l.bytes = append(l.blocks, b), l.bytes+len(b.encoded)
+		if len(l.blocks) < keptBlocks && l.bytes+b.bytes() <= keptBytes {
+			l.blocks, l.bytes = append(l.blocks, b), l.bytes+b.bytes()
 		}
 	}
 }
