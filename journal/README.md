@@ -82,6 +82,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Making a deploy cheap](deploys.md) | Why did opening logs again take ten times as long as opening new ones? |
 | [Openings](openings.md) | How did an opening and a close come from 26 calls to none of their own? |
 | [One scheduler, and shedding](one-scheduler.md) | Which of a node's work goes next, and which rooms wait past its capacity? |
+| [Shedding with few recorders](shedding-with-few-recorders.md) | How is an overload seen when its queue lies in the recorders? |
 | [A recorder's cost with large values](recorder-large-values.md) | Where does its CPU go with real JSON, and why didn't it fall to a third? |
 | [One call at a snapshot](snapshots.md) | Who knows a snapshot's cut and position, if nothing may wait? |
 | [Checks that the recorder asks for](periodic-checks.md) | How is a host's state hashed at intervals, and never at the wrong position? |

@@ -76,6 +76,5 @@ One run of `splitpoint bench day --overload --scale 0.26 --warm-up 5s --patience
 
 ## Still open
 
-- A recorder that is stopping sheds nothing, and so promotes nothing either. By the code, a question about one of its rooms waits behind its whole backlog. Such questions were [refused as `gap`](bugs/run-that-is-still-being-sent-is-a-gap.md), and are now `unflushed`.
-- In two runs with 14 and 18 recorders and three nodes on one core, records were over a minute behind, most questions were refused, and no node shed. A guess: so few recorders have too few packs in flight to make a queue of 600 ms. The senders were short of cores too.
+- Few recorders made too short a queue, and nothing was saved first unless the nodes shed: see [the sequel](shedding-with-few-recorders.md).
 - Sweepers keep only their floor while rooms are shed, and listed splits as late as the surge was long.

@@ -3,6 +3,7 @@ package recorder_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -41,13 +43,23 @@ func (s shedsAll) Call(ctx context.Context, node string, method wire.Method, bod
 
 func TestShedLogsWaitOnlyWhileThatCostsTheHostNothing(t *testing.T) {
 	for name, c := range map[string]struct {
+		input   pump.Input
 		options recorder.Options
 		then    func(*world, *recorder.Recorder)
 		isSaved bool
 	}{
 		"as a rule":                  {},
 		"a host that waits for room": {options: recorder.Options{WaitWhenFull: true}, isSaved: true},
-		"a flush":                    {then: func(w *world, rec *recorder.Recorder) { Check(rec.Flush(w.soon())) }, isSaved: true},
+		"record on a pipe":           {input: pump.Live, options: recorder.Options{WaitWhenFull: true}},
+		"record on a file":           {input: pump.Complete, options: recorder.Options{WaitWhenFull: true}, isSaved: true},
+		"many logs that end": {isSaved: true, then: func(w *world, rec *recorder.Recorder) {
+			hook.LimitEndedRuns(rec, 20)
+			for room := range 40 {
+				w.must(w.write(rec, fmt.Sprint("brief-", room), 1, 1).Close())
+				time.Sleep(2 * time.Second)
+			}
+		}},
+		"a flush": {then: func(w *world, rec *recorder.Recorder) { Check(rec.Flush(w.soon())) }, isSaved: true},
 		"a spool that fills": {options: recorder.Options{SpoolBytes: 2 << 20}, isSaved: true, then: func(w *world, rec *recorder.Recorder) {
 			for n := 2; n < 40_000; n += 200 { // more than it holds
 				w.write(rec, "r", n, n+199)
@@ -57,7 +69,7 @@ func TestShedLogsWaitOnlyWhileThatCostsTheHostNothing(t *testing.T) {
 	} {
 		inWorld(t, 3, func(w *world) {
 			c.options.Spool = w.spool
-			rec := Must(hook.Open(shedsAll{w.model}, c.options))
+			rec := Must(hook.OpenFor(c.input, shedsAll{w.model}, c.options))
 			defer crash(rec)
 			time.Sleep(time.Second)
 			log := w.write(rec, "r", 1, 1)

@@ -170,9 +170,7 @@ func printHealth(w io.Writer, health clusterStatus) error {
 			fmt.Fprintf(w, "%s: still taking erased rooms off its disk\n", render.Name(node.Name))
 		}
 	}
-	if health.ShedPercent > 0 {
-		fmt.Fprintf(w, "the cluster is past its capacity: %d%% of the rooms wait in the recorders' spools, and the others are current. A question has its room saved first. Add nodes, or lower the load.\n", health.ShedPercent)
-	}
+	health.printOverload(w)
 	health.printHealing(w)
 	printLevel(w, health.Health)
 	verdict := "whole"
@@ -197,6 +195,26 @@ func printHealth(w io.Writer, health clusterStatus) error {
 		fmt.Fprintf(w, "and %d more\n", more)
 	}
 	return err
+}
+
+// printOverload says which rooms are behind, if capture can't keep up.
+func (s clusterStatus) printOverload(w io.Writer) {
+	const advice = "A question has its room saved first. Add nodes, or lower the load."
+	var wait time.Duration
+	for _, node := range s.Nodes {
+		if node.Status != nil {
+			wait = max(wait, node.Status.SpoolWait.Round(time.Second))
+		}
+	}
+	others := "current"
+	if wait >= protocol.MaxLag {
+		others = fmt.Sprintf("about %v behind", wait)
+	}
+	if s.ShedPercent > 0 {
+		fmt.Fprintf(w, "the cluster is past its capacity: %d%% of the rooms wait in the recorders' spools, and the others are %s. %s\n", s.ShedPercent, others, advice)
+	} else if wait >= protocol.MaxLag {
+		fmt.Fprintf(w, "rooms are %s. Unless that shrinks, the cluster is past its capacity. %s\n", others, advice)
+	}
 }
 
 // shedPercent is how many of the rooms recorders keep waiting, rounded up.

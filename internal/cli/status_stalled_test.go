@@ -3,6 +3,7 @@ package cli
 import (
 	"strings"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/client"
@@ -28,5 +29,19 @@ func TestStatusSaysWhatHalfOfTheNodesShed(t *testing.T) {
 		status.ShedPercent = shedPercent(status.Nodes)
 		Check(printHealth(&out, status))
 		Equal(t, out.String(), strings.Contains(out.String(), "past its capacity: "+want), want != "")
+	}
+}
+
+func TestStatusCallsNoRoomCurrentWhoseRecordsWait(t *testing.T) {
+	for want, node := range map[string]protocol.NodeStatus{
+		"the others are current":         {Shed: 41, SpoolWait: 2 * time.Second},
+		"the others are about 1m50s":     {Shed: 41, SpoolWait: 110 * time.Second},
+		"rooms are about 25s behind. Un": {SpoolWait: 25 * time.Second},
+	} {
+		var out strings.Builder
+		status := clusterStatus{Health: client.Health{Nodes: []client.NodeHealth{{Status: &node}}}}
+		status.ShedPercent = shedPercent(status.Nodes)
+		Check(printHealth(&out, status))
+		Equal(t, out.String(), strings.Contains(out.String(), want), true)
 	}
 }

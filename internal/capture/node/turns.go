@@ -27,7 +27,7 @@ func (n *Node) load() (load schedule.Load) {
 func (n *Node) shedding() protocol.Shedding {
 	var queue time.Duration
 	if n.roll.MostYield() { // or the few that do would lose nearly all their share to the rest
-		queue = n.load().Queue
+		queue = n.shedder.WholeQueue(n.load().Queue, n.roll.Queue(), n.store.Saturated(), time.Now())
 	}
 	word := n.shedder.Word(queue, time.Now())
 	n.roll.NoteShedding(!word.IsZero())

@@ -9,7 +9,6 @@ var scripts = map[string]string{
 	"until-inside-a-partition-replays-it-all":         "known/until-inside-a-partition-replays-it-all",
 	"node-that-restarts-in-an-overload-never-votes":   "edge/node-that-restarts-in-an-overload-never-votes",
 	"nodes-cannot-be-added-in-an-overload":            "edge/nodes-cannot-be-added-in-an-overload",
-	"busy-room-that-is-shed-cannot-be-asked-about":    "edge/busy-room-that-is-shed-cannot-be-asked-about",
 	"sweeper-outgrows-its-memory-on-large-values":     "edge/sweeper-outgrows-its-memory-on-large-values",
 	"sweeper-dies-under-a-data-limit":                 "assumptions/sweeper-dies-under-a-data-limit",
 	"unread-acknowledgements-keep-every-closed-log":   "writers/unread-acknowledgements-keep-every-closed-log",

@@ -124,12 +124,12 @@ func TestStreamsShareTheirRoom(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			r, begun := play(), 0
 			for range c.asked {
-				if r.BeginStream() {
+				if r.BeginStream(0, time.Time{}) {
 					begun++
 				}
 			}
 			r.Streamed(c.underWay)
-			if share := r.StreamShare(time.Time{}); begun != c.begun || share != c.share {
+			if share := r.StreamShare(0, time.Time{}); begun != c.begun || share != c.share {
 				t.Errorf("%d streams get %d bytes each, want %d and %d", begun, share, c.begun, c.share)
 			}
 		})

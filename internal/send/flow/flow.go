@@ -5,6 +5,7 @@
 //	How much of a log goes in it?  Hot, Allow                portion.go
 //	How much may be under way?     Full, StreamShare         window.go
 //	Which logs wait their turn?    Shedding                  shedding.go
+//	Which go first?                Asked                     asked.go
 //	Which nodes get a run?         Plan                      plan.go
 //
 // The answers rest on two measures: how each node answers (node.go), and how
@@ -27,6 +28,7 @@ type Flow struct {
 	strain   strain
 	rush     rush
 	shedding shedding
+	asked    asked
 
 	nodes      map[string]*node
 	answeredAt time.Time // when any node last answered a pack
@@ -61,4 +63,5 @@ func (f *Flow) Saved(took time.Duration, now time.Time) {
 	}
 	f.strain.note(isSlow, now)
 	f.strain.noteTime(took, now)
+	f.shedding.saving += (took - f.shedding.saving) / 4
 }

@@ -58,7 +58,7 @@ func (f *Flow) Allow(b Backlog, now time.Time) (bytes int, ok bool) {
 		bytes = int(slice)
 		f.rounds.sliced = f.rounds.sliced || !f.shedding.releases(now) // those rounds have a pace of their own
 	}
-	return bytes, !f.Full()
+	return bytes, !f.Full() || f.window.batched.Load() < f.windowsFor(b.Partition, now)*maxBatchedBytes
 }
 
 // slice returns how many bytes of a backlog to send now. Where the nodes are saturated, a log makes up half
@@ -67,7 +67,7 @@ func (f *Flow) Allow(b Backlog, now time.Time) (bytes int, ok bool) {
 func (f *Flow) slice(b Backlog, now time.Time) uint64 {
 	waited := now.Sub(b.Since)
 	switch {
-	case waited <= leastSlice, f.shedding.agreed.Promotes(b.Partition):
+	case waited <= leastSlice, f.isAsked(b.Partition, now):
 		return b.Bytes
 	case f.shedding.releases(now):
 		return min(max(uint64(float64(b.Bytes)*float64(f.releasedSlice(now))/float64(waited)), leastReleasedBytes), b.Bytes)

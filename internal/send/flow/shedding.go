@@ -13,7 +13,8 @@ const ShedInterval = 750 * time.Millisecond
 // shedding is what the nodes say about the rooms that should wait, while they are past their capacity.
 type shedding struct {
 	agreed protocol.Shedding
-	lastAt time.Time // when some rooms last had to wait
+	lastAt time.Time     // when some rooms last had to wait
+	saving time.Duration // what runs have lately taken
 }
 
 // HeardShedding takes in a node's word.
@@ -34,6 +35,7 @@ func (f *Flow) HeardShedding(name string, word protocol.Shedding, now time.Time)
 	}
 	if s.agreed = protocol.AgreedShedding(words); !s.agreed.IsZero() {
 		s.lastAt = now
+		f.noteAsked(s.agreed.Promoted, now)
 	}
 }
 
@@ -45,6 +47,24 @@ func (f *Flow) Shedding(now time.Time) protocol.Shedding {
 		return protocol.Shedding{}
 	}
 	return f.shedding.agreed
+}
+
+// manyRecorders make a queue in the nodes that is long enough to go by. Eighteen did not, and a hundred did.
+const manyRecorders = 64
+
+// Queue is the part of the nodes' queue that lies in this recorder. Each has only a few packs under way,
+// so unless there are many, the nodes' own stays short however much is offered.
+func (f *Flow) Queue(now time.Time) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case f.recorders >= manyRecorders:
+	case !f.shedding.agreed.IsZero(): // a log whose run isn't saved by the next round misses that, and so never catches up
+		return max(f.shedding.saving-ShedInterval*2/3, 0)
+	case f.strain.overloaded(now) && f.rounds.waited >= protocol.MaxLag:
+		return f.rounds.waited
+	}
+	return 0
 }
 
 // What has been shed comes in slices, or the current rooms would wait behind it. The more a log may send

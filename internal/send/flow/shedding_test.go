@@ -2,6 +2,7 @@ package flow_test
 
 import (
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
@@ -51,5 +52,23 @@ func TestWhileTheNodesShedARunGoesToTwoHomes(t *testing.T) {
 	for partitions, want := range map[int]string{0: "abc", 500: "ab"} {
 		r := play(shed("abc", partitions), saved(10*ms))
 		Equal(t, "the nodes", r.choose(layout("abc"), "...", false), want)
+	}
+}
+
+func TestFewRecordersTellOfTheQueueThatLiesInThem(t *testing.T) {
+	waited := func(d time.Duration) event { return func(r *rig) { r.BatchLeft(1, d, r.now) } }
+	for name, c := range map[string]struct {
+		past event
+		want time.Duration
+	}{
+		"an overload":                    {all(overload, waited(20*second)), 20 * second},
+		"slow saving that keeps up":      {all(overload, waited(3*second)), 0},
+		"an outage's backlog":            {all(saved(60*second), waited(60*second)), 0},
+		"a fleet's is the nodes'":        {all(heard(100, 0), overload, waited(20*second)), 0},
+		"rounds that outlast their turn": {all(shed("abc", 500), saved(4*second)), 500 * ms},
+		"a backlog that is catching up":  {all(shed("abc", 500), saved(400*ms), waited(60*second)), 0},
+	} {
+		r := play(c.past)
+		Equal(t, name, r.Queue(r.now), c.want)
 	}
 }

@@ -3,6 +3,8 @@ package flow
 import (
 	"sync/atomic"
 	"time"
+
+	"example.com/splitpoint/internal/cluster"
 )
 
 // What a recorder has under way at once. These bound its memory, and are how a
@@ -47,10 +49,10 @@ func (f *Flow) EndsBatch(bytes int) bool {
 }
 
 // BeginStream takes a stream's place until EndStream, and reports false if there is none.
-func (f *Flow) BeginStream() bool {
+func (f *Flow) BeginStream(partition cluster.Partition, now time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.window.streams.Load() == maxStreams {
+	if f.window.streams.Load() >= f.windowsFor(partition, now)*maxStreams {
 		return false
 	}
 	f.window.streams.Add(1)
@@ -80,7 +82,13 @@ func (f *Flow) StreamSaved(took time.Duration, now time.Time) {
 }
 
 // StreamShare is how large the next run may be, of a stream that has begun.
-func (f *Flow) StreamShare(now time.Time) int {
+func (f *Flow) StreamShare(partition cluster.Partition, now time.Time) int {
+	f.mu.Lock()
+	isAsked := f.isAsked(partition, now)
+	f.mu.Unlock()
+	if isAsked {
+		return int(max(min(askedWindows*StreamBytes-f.window.streamed.Load(), maxRunBytes), minRunBytes))
+	}
 	halvings := f.window.halvings.Load()
 	if !f.Shedding(now).IsZero() { // or an import would have the nodes shed ever more live rooms
 		halvings = mostHalvings

@@ -37,8 +37,11 @@ func (p *pump) shedding(now time.Time) protocol.Shedding {
 	return s
 }
 
-// yields reports whether logs may wait. A full spool would hold up a host that waits for room, and with it all its rooms. Any other would lose records.
-func (r *Recorder) yields() bool { return !r.options.WaitWhenFull && !r.spool.IsTight() }
+// yields reports whether logs may wait. That ends well before the spool is full, which would hold up a live
+// writer with all its rooms, or lose records. Any other host that waits for room has no rooms to keep current.
+func (r *Recorder) yields() bool {
+	return (!r.options.WaitWhenFull || r.options.Input == Live) && !r.spool.IsTight() && !r.isNearlyCrowded()
+}
 
 // isShed reports whether a run is to take no step for now. Its opening waits too: the run
 // before it may not have closed, and an opening that can't go on from a close costs far more.

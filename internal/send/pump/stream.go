@@ -22,7 +22,7 @@ const (
 // offerAlone gives an outbox a goroutine of its own, for work that would hold up
 // the others: a large backlog or record, many gaps, or entries that have to be compared.
 func (s *sender) offerAlone(o outbox) uptake {
-	if !s.flow.BeginStream() {
+	if !s.flow.BeginStream(o.offsets().partition, time.Now()) {
 		return noRoom
 	}
 	alone := stream{sender: s, outbox: o, cursor: o.offsets()}
@@ -92,7 +92,7 @@ func (s *stream) launch() {
 	b, c := newBatch(), s.cursor
 	var added bool
 	unread, backlog := c.unread, s.backlog()
-	share := s.flow.StreamShare(time.Now())
+	share := s.flow.StreamShare(c.partition, time.Now())
 	done := s.read(share, func(r *reader) {
 		s.flow.Streamed(share)
 		added = s.outbox.fill(b, r, share)

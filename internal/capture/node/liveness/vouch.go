@@ -52,6 +52,7 @@ type session struct {
 	issued     moment        // its last token
 	touched    moment
 	backlog    time.Duration
+	queue      time.Duration
 	buffered   bool
 	yields     bool
 	checks     []protocol.RoomDigest // the room of each poke that waits for checks
@@ -149,7 +150,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 		context.AfterFunc(from.Context(), func() { r.noteClosed(s, from) })
 		s.met, s.origin = max(s.met, s.touched-time.Since(from.Began), 1), originOf(from.Caller)
 	}
-	s.connection, s.backlog = from.Context(), request.Backlog
+	s.connection, s.backlog, s.queue = from.Context(), request.Backlog, request.Queue
 	s.caller, s.buffered, s.yields = from, request.Buffered, request.Yields
 	issued := moment(request.Echo.Serial)
 	echoes := request.Echo.Life == r.life && issued > 0 && issued < s.touched

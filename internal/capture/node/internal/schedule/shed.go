@@ -58,11 +58,26 @@ type Shedder struct {
 	sum        time.Duration // of the queues that were seen since
 	seen       int
 
-	inForce float64 // the share that recorders lately shed
-	heardAt time.Time
-	busyAt  time.Time // when the queue was last as long as it should be
+	inForce     float64 // the share that recorders lately shed
+	heardAt     time.Time
+	busyAt      time.Time // when the queue was last as long as it should be
+	saturatedAt time.Time
 
 	promoted map[cluster.Partition]*promotion
+}
+
+// WholeQueue is the queue for Word, given the node's own and that in its recorders. Theirs counts only if packs have lately kept
+// its cores busy, which few and large ones do by fits. Otherwise they wait for a disk or a link, and shedding wouldn't mend that.
+func (s *Shedder) WholeQueue(own, inRecorders time.Duration, isSaturated bool, now time.Time) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if isSaturated {
+		s.saturatedAt = now
+	}
+	if now.Sub(s.saturatedAt) >= protocol.MaxLag {
+		return own
+	}
+	return max(own, inRecorders)
 }
 
 // Word takes in how long packs wait for a core, and returns what to tell a recorder.

@@ -111,3 +111,15 @@ func TestAPromotionLastsWhileAReaderWaitsAndAMomentLonger(t *testing.T) {
 	}
 	Equal(t, "promoted by a walk over all rooms", len(p.Word(shedTo, p.now).Promoted), mostPromoted)
 }
+
+func TestTheRecordersQueueCountsOnlyWhileTheCoresAreBusyByFits(t *testing.T) {
+	for busyEvery, sheds := range map[time.Duration]bool{3 * time.Second: true, time.Hour: false} {
+		var s Shedder
+		began, shed := time.Unix(1e9, 0), 0
+		for passed := shedEvery; passed < 20*time.Second; passed += shedEvery {
+			now := began.Add(passed)
+			shed = s.Word(s.WholeQueue(0, 2*time.Second, passed%busyEvery == 0, now), now).Partitions
+		}
+		Equal(t, fmt.Sprint("busy every ", busyEvery, ", it sheds ", shed), shed > cluster.Partitions/2, sheds)
+	}
+}
