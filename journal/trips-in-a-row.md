@@ -35,7 +35,7 @@ A flush that was begun early belongs to one context, and serves once. Any other 
 
 ## What was left out
 
-- **A flush that the first head begins,** at the node, would save one trip more. The node would have to find the room's writers a second time, and a head is already its dearest call in an old room.
+- **A flush that the first head begins,** at the node, would save one trip more. The node would have to find the room's writers a second time, and with old rooms heads are a seventh of its work already.
 - **A flush that answers with the head** saves nothing, since the read of its records would then follow it.
 - **A head of a room with expired records waits for all three homes,** for up to half a second, unless the others have missed the third for 1.5 s. Sparing that takes a record of how far a node's clock has ever let it expire.
 - **A refusal for a silent server** still gives a silent node half a second, since that node may have heard the server.

@@ -66,7 +66,7 @@ func (c *Client) atHand(ctx context.Context, room string) *learnt {
 func (s roomStore) nextBlocks(ctx context.Context, needs []succession.Need) ([]fetched, []succession.Need, error) {
 	kept := s.atHand(ctx, s.room)
 	blocks, rest := kept.blocksFor(needs)
-	if len(blocks) == 0 && kept.awaitReadsOf(ctx, needs[0]) {
+	if len(blocks) == 0 && len(needs[0].Left) > 0 && kept.awaitReadsOf(ctx, needs[0], needs[0].Left[0].From) {
 		blocks, rest = kept.blocksFor(needs)
 	}
 	if v := visitOf(ctx, s.room); v != nil && len(blocks) == 0 && areSmall(needs) && len(kept.kept()) < keptBlocks {
