@@ -15,6 +15,8 @@ const (
 	skimWindow = 1024
 	// skimBytes bounds the records that one core holds.
 	skimBytes = 32 << 20
+	// fewSegments is how many of each log a visit reads through its cache at most.
+	fewSegments = 4
 )
 
 // Skimmed is a range of a log, and what is to be made of it. Missing records are passed over.
@@ -40,7 +42,9 @@ type Digest interface {
 func Skim(ranges []Skimmed, segment history.Pos) error {
 	var logs []*skimmedLog
 	for _, r := range ranges {
-		logs = append(logs, &skimmedLog{Skimmed: r, next: r.From})
+		// A visit that keeps up has the end of the range at hand, and a node spends less on a read than on whole blocks.
+		isCached := r.Log.Room.HoldsItsNews() && r.To < r.From+fewSegments*segment
+		logs = append(logs, &skimmedLog{Skimmed: r, next: r.From, isCached: isCached})
 	}
 	var working sync.WaitGroup
 	cores := runtime.GOMAXPROCS(0)
@@ -73,9 +77,10 @@ func Skim(ranges []Skimmed, segment history.Pos) error {
 
 type skimmedLog struct {
 	Skimmed
-	next    history.Pos   // the first position that is in no part
-	last    chan struct{} // the done of its latest part
-	stopped atomic.Bool
+	next     history.Pos   // the first position that is in no part
+	last     chan struct{} // the done of its latest part
+	stopped  atomic.Bool
+	isCached bool // it is read through the cache
 
 	// These belong to the part whose turn it is.
 	anchor Anchor
@@ -149,7 +154,7 @@ func (p *skimmedPart) read(s *skimmer, i int, from, to history.Pos) {
 		return
 	}
 	var opening, closing Anchor
-	if s.Read(&s.strip, i, from, to) {
+	if !p.isCached && s.Read(&s.strip, i, from, to) {
 		opening, closing = s.strip.AnchorPast(from-1), s.strip.AnchorPast(to)
 		p.digest.Add(s.strip.Records)
 	} else {
