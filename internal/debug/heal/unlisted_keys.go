@@ -55,7 +55,7 @@ func (h *Healer) unknownAt(at history.Place, event *timeline.Entry, except []str
 // keysPastACascade returns the keys that a cascade which stopped short may have missed unseen: those that only the other
 // record lists, if nothing says what they held, and damaged ones that neither lists, if the two sides held other values there.
 func (h *Healer) keysPastACascade(s *judge.Split) (keys []string) {
-	if s.At[0].Replica == "" || s.At[1].Replica == "" {
+	if s.At[0].Replica == "" || s.At[1].Replica == "" || s.SameKeys == s.At {
 		return nil
 	}
 	x, failed := h.Retained(s.At[0])

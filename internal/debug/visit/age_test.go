@@ -79,7 +79,7 @@ var mishaps = []mishap{
 	{name: "an old split has healed", beforeEach: forget, config: func(_ uint64, c *sim.Config) {
 		c.Faults = []sim.Fault{{Kind: sim.Misapplied, Event: 100, Replicas: []int{1}, Key: "cold", Heal: 50}}
 	}},
-	{name: "many splits have healed", most: cost{40_000, 100_000, 150_000}, beforeEach: forget, config: func(age uint64, c *sim.Config) {
+	{name: "many splits have healed", most: cost{20_000, 100_000, 150_000}, beforeEach: forget, config: func(age uint64, c *sim.Config) {
 		c.Faults = []sim.Fault{{Kind: sim.Misapplied, Event: 100, Replicas: []int{1}, Key: "cold", Heal: 50, Every: 400, Times: age / 400}}
 	}},
 }
