@@ -51,7 +51,7 @@ func (s *stage) indexes(t *testing.T) string {
 	var rows bytes.Buffer
 	for _, mark := range Must(marks.Copy(t.Context(), s, room, 0)) {
 		if strings.HasPrefix(mark.Key, "x/") {
-			fmt.Fprintln(&rows, mark.Key, mark.Value)
+			fmt.Fprintf(&rows, "%s %x\n", mark.Key, mark.Value)
 		}
 	}
 	return s.spellBook(t) + rows.String()
