@@ -15,3 +15,5 @@
 **Cost.** Such rooms' answers have a longer headline. The refusal lasts until the replica returns, or a list drops it. Naming the others answers at once.
 
 **What is open.** A room that no sweeper saw, or whose marks are lost, gets the narrowed `agree` and not the refusal. `TestOpenBugAFaultyReplicaThatExpiredUnsweptIsNoAgreement` is expected to fail. To refuse it without refusing healthy rooms takes a record of which replica went on from an expired log.
+
+To refuse unless the marks say that a sweeper saw that replica was weighed, and not built. A healthy room's marks are deleted once it has wholly expired. If it has no lists and takes a new name at each load, it would then never agree again.

@@ -11,3 +11,5 @@
 **What to do.** Compare a range that has many events of each kind, or compare again: one that differs once is then repeated.
 
 **Test.** `TestOpenBugAnEventOutsideTheSampleDoesNotPassByLuck` in `internal/cli`, expected to fail.
+
+No number of replays ends it: a single event with even odds passes eight of them once in 256 times. And `TestCompareReplaysARecordOnceForAllReplicas` holds a comparison to 1.5 replays an event.

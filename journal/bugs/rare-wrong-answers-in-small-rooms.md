@@ -55,6 +55,18 @@
 | 97000345 | A loader was blamed, though its `from` names a place with no check. | Such a `from` is a guess too, until the source's later records show it sound. |
 | 98000148 | A drift was listed between two openings whose sources had yet to arrive. | A `from` whose place has no record counts as none. |
 | 101000581, 101000576, 101000675 | A sound replica was named for a skip, a drift lasted among sound replicas, and a page agreed over unequal hashes. | The rule also covers a link past `--until`, one beside a key's unequal first values, and an opening that a later restore is linked to. |
+| 102000312 | A drift had healed, though a third load brought it back. | A hidden change that both sides have is no twin of a later one. |
+| 102001094 | An error, since a split had no place | A difference with no event lies at the two sides' last records. |
+| 102000874, 78000623 | The sweeper warned of a drift that had been overwritten, and the verdict was `earlier`. | A key had been absent if its next record finds just what a check's hash changed by (`driftFromAbsent`). |
+| 90000641, 230000152 | A skip was named or only suspected, by which lineages shared a sighting. | A lineage proves it only if it would show it alone (`ShowsAlone`). |
+| 102002454 | A cold drift's replica went by which copy held the sighting. | Every lineage that goes on from the record is asked for its next hash. |
+| 102000722, 102001845 | A healing and an agreement went by how far a lane had read, or by the marks' incidents past the range. | An incident that has healed counts where it did. One past the range doesn't count. |
+| 101000241, 220000714 | `behind` went by the sweeper's progress, and a skip had healed though an heir kept it. | A log with a hole has heard of more events than its copies have. Two places compared those counts. |
+| 220000122 | A bad load had healed once its replica moved, since all seemed wrong alike. | A replica's former name is no other replica. It is in `missed`. |
+| 220000797 | A drift lasted among equal replicas, since only one's last record had an own hash. | The backstop compares only the own hashes that are given. The proof that it takes back wasn't mended. It is in `missed`. |
+| 230000331 | A late room agreed over unequal own hashes, since a log with a restore lacked an event that no log holds. | The backstop's second reading gives it such events too. |
+| 240000264 | A drift lasted by a running hash that had missed its like. | A hash may miss one also where a restore's source has expired. |
+| 240000964 | A split had healed since one side had left, though a log began with that side's hash. | A log whose first hash is unlike the others' may hold either side. |
 
 ## The judge's mistakes
 
@@ -67,6 +79,7 @@
 | 68100008 | Takes a migrating restore with no `from`, that goes back over only checks, for a restart. It accepted `agree` for the restart, whose records are the same (`TestTwinRoomsAllowTheSameReport`). |
 | 73000236, 65000726, 76000100 | Accepts an early listing of a drift on no replica, while the snapshot's source has yet to send its fault. A spoiled load leaves the same records (`TestALoadedRepeatIsADriftOnNoReplicaUntilItIsSent`). |
 | 81000009 | Lets an incident stay open past a gap, as it did past expiry. |
+| 210000033, 210000072 | Accepts "not on this replica, but on that one" for the hash of a drift that no record of its replica shows, as it did "nowhere". It checks that the other place really had that hash. |
 
 ## Incomplete answers
 
@@ -77,18 +90,28 @@ The judge rejects these, though none blames the innocent or falsely heals. `Test
 | 65000439 | `behind` leaves out a replica with no captured record. |
 | 67100016 | A real split is named before a flush, and is only a refusal's lead after it. |
 
+## The rate
+
+Each run took seeds that nothing had been tuned on, of the eight `after_` scenarios, and counts a seed once in each of six aspects. Every wrong answer in them was one at the start of this work too.
+
+| After mending | Seeds from | Rooms | Wrong | Misses |
+| --- | --- | --- | --- | --- |
+| Nothing | 102000001 | 102,607 | 7 | |
+| The nine that were pinned | 220000001 | 52,009 | 5 | 413 |
+| Three more | 230000001 | 51,977 | 4 | 382 |
+| Two more | 240000001 | 52,055 | 4 | 395 |
+
+**The rate hasn't fallen**: it is about 1 in 12,000, and the 16 seeds that were mended had nearly as many causes. Five were alike in that a stage went by how the pass had grouped lineages into incidents, but each stage had to be mended by itself. To give every pair of ends its own incident would end that class, at a cost by the square of a room's moves.
+
+The rules cost no answers: in 17,379 rooms from seed 210000001 the misses went from 126 to 120.
+
 ## Open
 
-`TestOpenSpecimens` has these. The six from 102000001 on came from [the last campaign](../untraced-snapshots.md#the-rate), and their causes haven't been traced.
+`TestOpenSpecimens` has these.
 
 | Seed | How it shows |
 | --- | --- |
-| 102000312 | In a late capture, own hashes that a bad load brought are said to have healed, though the two replicas end unequal. |
-| 102001094 | A late room with a drift in own hashes gets the error `no such replica ""`. `finding` ranks a split that has no place. |
-| 102000874 | The sweeper warns of a drift that it can no longer prove, though the replicas end equal. |
-| 78000623 | The sweeper keeps an incident open for a drift that was overwritten. The judge isn't told that the pass has inferred the key to have been absent. |
-| 90000641 | Under `--until`, a real skip is named unswept, and is only a suspect for the oracle. |
-| 101000241 | `behind` depends on how far the sweeper has got. |
-| 102002454 | A drift is on its replica unswept, and on none for the oracle. |
-| 102000722 | Past a gap, a drift has healed for the oracle, and its healing is unknown once swept. It passed before the rule. |
-| 102001845 | A room agrees for the oracle, and is refused as `undecided` if it was swept as its logs grew. It passed before the rule. |
+| 220000252, 230000078 | In a late capture, `behind` counts too few events: it leaves out one that a replica may have had before its log began, or that only a member with no record holds. |
+| 230000826 | While a snapshot's source has sent nothing, the sweeper links it to a replica with a garbled payload, and lists a drift on no replica. The two do differ. |
+| 240000661 | Likewise it lists a skip on a replica two moves after the one that made it, whose log has yet to come. |
+| 240000515 | A restore with no `from` has another state than its own log had, and is named. It had loaded the drifted state of a replica that records nothing more. |

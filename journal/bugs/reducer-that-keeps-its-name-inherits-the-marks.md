@@ -11,3 +11,5 @@
 **What to do.** Give each build's reducer with `--build-cmd`, or ask with `--exhaustive`.
 
 **Test.** `TestOpenBugAReducerThatKeepsItsNameReplaysWhatItsFormerSelfCleared`, expected to fail.
+
+**Weighed since, and not built.** A fingerprint of the code in the marks: of the program for a Go reducer, and of the files that a command names. It misses a change in a module that the script imports, which is the usual one. And a program changes with every deploy, so each page would then replay all that was swept before it, for a whole retention.

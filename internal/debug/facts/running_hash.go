@@ -6,13 +6,13 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// A running hash is the last that a lineage stated, plus what its events have changed since. Past a snapshot of unknown source
-// it takes the value that an event first finds for the snapshot's. If that had drifted, the hash is of no state from then on.
+// A running hash is the last that a lineage stated, plus what its events have changed since. Past a snapshot of unknown source,
+// or whose source has expired, it takes the value that an event first finds for the snapshot's. If that had drifted, the hash is of no state from then on.
 
 // HashMayMissADrift reports whether the running hash at a place may be wrong in that way.
 func (f *Facts) HashMayMissADrift(at history.Place) bool {
 	life := f.Extent.At(at)
-	if life == nil || life.Root().Start != timeline.Restored {
+	if life == nil || life.Root().Start != timeline.Restored && (life.Root().Start != timeline.AfterExpiry || life.Source == nil) {
 		return false
 	}
 	beganEmpty := f.Extent.Beginning(at).Complete

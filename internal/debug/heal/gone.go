@@ -137,8 +137,7 @@ func (h *Healer) onlyWitnessesAnEcho(e *facts.End, echo *finding.Finding) bool {
 // sideMayStay reports whether a split's healing needs some lineage to be out of use, and one is so only by a restore that may be a merge.
 // If it ends equal to one in use, it makes no difference whether it stays.
 func (h *Healer) sideMayStay(found *finding.Finding) bool {
-	unmended := func(s finding.Sighting) bool { return h.Damage.Unmended(found, s) }
-	return slices.ContainsFunc(found.Sightings, unmended) && slices.ContainsFunc(h.MayStay(), func(e *facts.End) bool {
+	return h.HealsByDeparture(found) && slices.ContainsFunc(h.MayStay(), func(e *facts.End) bool {
 		return !slices.ContainsFunc(h.StatesInUse(), func(other *facts.End) bool { return h.standsFor(other) == e })
 	})
 }
@@ -175,7 +174,16 @@ func (h *Healer) lateLogMayHoldIt(found *finding.Finding) bool {
 	lasts := func(i *judge.Incident) bool {
 		return finding.OlderThanRecords(i) && slices.ContainsFunc(i.Sides[:], isLate) && h.InSight(i, 0) && h.InSight(i, 1)
 	}
-	return slices.ContainsFunc(found.Keys, func(key string) bool { return slices.ContainsFunc(h.Damagers(key), lasts) })
+	beganUnlikeAnother := func(keyless *finding.Finding) bool { // by its first hash, so in any key
+		root := h.Unstarted(keyless.Blamed)
+		return keyless != found && root != nil && keyless.Since[keyless.Side] == 0 && h.Extent.At(keyless.Blamed) == root && !h.Damage.SeemsHealed(keyless) && h.HealsByDeparture(found)
+	}
+	return slices.ContainsFunc(h.Hidden, beganUnlikeAnother) || slices.ContainsFunc(found.Keys, func(key string) bool { return slices.ContainsFunc(h.Damagers(key), lasts) })
+}
+
+// HealsByDeparture reports whether some two lineages were last seen to differ by a split.
+func (h *Healer) HealsByDeparture(found *finding.Finding) bool {
+	return slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool { return h.Damage.Unmended(found, s) })
 }
 
 // endsDamaged reports whether a lineage is on a side of a sighting that may be wrong, and was never seen to be rid of it.

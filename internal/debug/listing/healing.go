@@ -16,11 +16,6 @@ import (
 // A split that was never mended at a match heals once one of its sides has gone out of use. That is a claim about
 // every replica in use, and so also about those whose states the nodes have yet to hear of.
 
-// healsByDeparture reports whether some two lineages were last seen to differ by a split.
-func (r *lister) healsByDeparture(found *finding.Finding) bool {
-	return slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool { return r.Damage.Unmended(found, s) })
-}
-
 // listedHealing is Healer.Healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
 func (r *lister) listedHealing(found *finding.Finding, c *report.Culprit) report.Healing {
@@ -35,7 +30,7 @@ func (r *lister) listedHealing(found *finding.Finding, c *report.Culprit) report
 	if _, hasRecorders := r.Src.(source.RollCaller); !hasRecorders || healing != report.Healed {
 		return healing
 	}
-	if !r.healsByDeparture(found.Named()) || r.wasListedAsHealed(c) || r.allAreHeard() {
+	if !r.Healer.HealsByDeparture(found.Named()) || r.wasListedAsHealed(c) || r.allAreHeard() {
 		return report.Healed
 	}
 	r.listed.HoleDue = cmp.Or(r.listed.HoleDue, r.Now().Add(facts.HoleGrace)) // a vouch brings no visit
