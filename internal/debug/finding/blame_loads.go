@@ -98,7 +98,7 @@ func (x *loads) lastToChange(key string, life *lineage.Life, left history.Place)
 
 // Of returns the load with which a life began, or nil.
 func (x *loads) Of(life *lineage.Life) (*Load, error) {
-	if l, known := x.byLife[life]; known || life.Source == nil || life.Faithful && !life.Inferred {
+	if l, known := x.byLife[life]; known || life.Source == nil || life.Faithful {
 		return l, nil
 	}
 	x.byLife[life] = nil

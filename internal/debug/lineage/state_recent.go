@@ -126,3 +126,38 @@ func (v *Values) TakeForAbsent(key string) {
 		v.state.Values[strings.Clone(key)] = 0
 	}
 }
+
+// valuesIfUndrifted returns a life's values at a position, if it has stated its hash not long before and no event has shown
+// a drift since. Its running hash is then that of its state. Otherwise it returns nil.
+func (f *Forest) valuesIfUndrifted(life *Life, pos history.Pos) (*Values, error) {
+	const farthest = 1 << 15
+	var stated history.Pos
+	for e, err := range life.Log.Backward(max(life.FirstRecord(), pos-min(pos, farthest)), pos) {
+		if err != nil || e.Whole() {
+			return nil, err
+		} else if e.Kind != history.Event {
+			stated = e.Pos
+			break
+		}
+	}
+	if whole, err := life.Root().Whole(); stated == 0 || whole || err != nil {
+		return nil, err
+	}
+	values, err := f.ValuesAt(life.Place(stated))
+	if err != nil {
+		return nil, err
+	}
+	drifted := false
+	for e, err := range life.Log.Scan(stated+1, pos) {
+		if err == nil {
+			err = values.Prepare(f, e)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if values.Take(e, life.Place(e.Pos), func(string, uint64, uint64) { drifted = true }); drifted {
+			return nil, nil
+		}
+	}
+	return values, nil
+}

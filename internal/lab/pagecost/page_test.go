@@ -44,15 +44,14 @@ var forms = []form{
 // metered notes what a question reads.
 type metered struct {
 	source.Source
-	mu      sync.Mutex
-	read    map[string]history.Positions
-	records int
+	mu   sync.Mutex
+	read map[string]history.Positions
 }
 
 func (m *metered) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
 	m.mu.Lock()
 	for _, r := range ranges {
-		m.read[r.Replica], m.records = m.read[r.Replica].Add(r.From, r.To), m.records+int(r.To+1-r.From)
+		m.read[r.Replica] = slices.Clone(m.read[r.Replica]).Add(r.From, r.To)
 	}
 	m.mu.Unlock()
 	return m.Source.Read(ctx, room, ranges)
@@ -68,7 +67,7 @@ func (r *room) page(t testing.TB, how form, f fault) *metered {
 	}
 	src.mu.Lock() // reads on a guess may still begin
 	defer src.mu.Unlock()
-	return &metered{read: maps.Clone(src.read), records: src.records}
+	return &metered{read: maps.Clone(src.read)}
 }
 
 func (r *room) sweep(ctx context.Context) {
@@ -80,35 +79,70 @@ func (r *room) sweep(ctx context.Context) {
 	}
 }
 
+// A quiet past has so many events, and its middle lies a margin from either end.
+const quietEvents, margin = 20_000, 8_500
+
+// liveQuietly gives a young room such a past, and sweeps it.
+func (r *room) liveQuietly(ctx context.Context) {
+	r.pace = 1024 // so that its logs are long enough for an index
+	r.run(quietEvents)
+	r.sweep(ctx)
+}
+
+// wantNoQuietRead pages, and fails if that reads the middle of the quiet past.
+func (r *room) wantNoQuietRead(t *testing.T, how form, f fault, when string) {
+	t.Helper()
+	quiet := history.Between(margin, quietEvents-margin)
+	for replica, read := range r.page(t, how, f).read {
+		if len(quiet.Without(quiet.Without(read))) > 0 {
+			t.Errorf("%s, asked %s, %s: it read %v of %s", f.name, how.name, when, read, replica)
+		}
+	}
+}
+
+func faultNamed(name string) fault {
+	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
+}
+
 // Each fault comes past the last mark, is swept, and is healed by a resync. So the later ones have a past of healed splits and moves.
 func TestAPageReadsNothingOfAQuietPast(t *testing.T) {
-	const past, margin = 20_000, 8_500
-	last := map[string]int{"hashes": 1, "lists": 2} // a split that no key shows takes the full pass once it is old
-	for kind, h := range map[string]habits{"hashes": {}, "lists": {listsStates: true, ownHashes: true, keepsNames: true}} {
+	keyedAnd := func(last string) []fault { return append(slices.Clone(faults[:keyedFaults]), faultNamed(last)) }
+	for kind, c := range map[string]struct {
+		habits
+		faults []fault
+	}{
+		"hashes":  {habits{}, keyedAnd("cold bad load")},
+		"lists":   {habits{listsStates: true, ownHashes: true, keepsNames: true}, keyedAnd("unrecorded drift")},
+		"no from": {habits{listsStates: true, keepsNames: true, omitsFrom: true}, []fault{faultNamed("bad load")}},
+	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			r := newRoom(h, 1, history.DefaultInterval)
-			r.pace = 1024 // so that its logs are long enough for an index
-			r.run(past)
-			r.sweep(t.Context())
-			for key, f := range append(slices.Clone(faults[:keyedFaults]), faults[keyedFaults+last[kind]]) {
+			r := newRoom(c.habits, 1, history.DefaultInterval)
+			r.liveQuietly(t.Context())
+			for key, f := range c.faults {
 				r.run(50)
 				f.plant(r, key)
 				r.run(600) // past a skip's grace
-				ask := func(how form, when string) {
-					for replica, read := range r.page(t, how, f).read {
-						if quiet := history.Between(margin, past-margin); len(quiet.Without(quiet.Without(read))) > 0 {
-							t.Errorf("%s, asked %s, %s: it read %v of %s", f.name, how.name, when, read, replica)
-						}
-					}
-				}
-				ask(forms[0], "past the last mark")
-				ask(forms[1+key%2], "past the last mark")
+				r.wantNoQuietRead(t, forms[0], f, "past the last mark")
+				r.wantNoQuietRead(t, forms[1+key%2], f, "past the last mark")
 				r.sweep(t.Context())
-				ask(forms[2-key%2], "once swept")
+				r.wantNoQuietRead(t, forms[2-key%2], f, "once swept")
 				r.resync()
 				r.move(2)
 			}
 		})
 	}
+}
+
+func TestOpenBugAnOldSplitThatOnlyAHashShowedCostsALaterPageNothing(t *testing.T) {
+	OpenBug(t, "some-odd-splits-take-a-full-pass")
+	r := newRoom(habits{}, 1, history.DefaultInterval)
+	r.run(2 * checkEvery)
+	faultNamed("cold drift").plant(r, 0)
+	r.run(10)
+	r.resync()
+	r.liveQuietly(t.Context())
+	faults[0].plant(r, 0)
+	r.run(10)
+	r.wantNoQuietRead(t, forms[2], faults[0], "after an old drift")
 }

@@ -35,7 +35,7 @@ func gist(r *report.Report) string {
 func upheaval(t *testing.T, seed uint64) *room {
 	dice := rand.New(rand.NewPCG(seed, 2))
 	either := func() bool { return dice.IntN(2) == 0 }
-	r := newRoom(habits{beganEmpty: dice.IntN(4) == 0, listsStates: either(), ownHashes: either(), omitsFrom: dice.IntN(8) == 0, keepsNames: either()}, seed, 16)
+	r := newRoom(habits{beganEmpty: dice.IntN(4) == 0, listsStates: either(), ownHashes: either(), omitsFrom: dice.IntN(3) == 0, keepsNames: either()}, seed, 16)
 	r.pace = 2
 	for range 3 + dice.IntN(10) {
 		r.run(dice.IntN(1 + dice.IntN(40)))
@@ -67,7 +67,11 @@ func upheaval(t *testing.T, seed uint64) *room {
 // The short cuts must give the answer of a judge that has whole logs, wherever the rounds and the marks fall.
 func TestShortCutsGiveTheOraclesAnswer(t *testing.T) {
 	t.Parallel()
-	for seed := *firstFlag; seed < *firstFlag+*roomsFlag; seed++ {
+	seeds := []uint64{1029} // whose marks have a drift that no two of the running replicas differ by
+	for i := range *roomsFlag {
+		seeds = append(seeds, *firstFlag+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { wantTheOraclesAnswer(t, upheaval(t, seed)) })
 		})
