@@ -94,6 +94,12 @@ func (life *Life) FollowsGap() bool {
 // findBase takes care after a range that was captured and then lost: its
 // events are in the cuts of later checkpoints, so they belong in the base too.
 func (life *Life) findBase() (*history.Progress, error) {
+	// A restore has a checkpoint of its own, which spares its block.
+	if _, stands := life.Log.footingFor(life.Base); life.Start == Restored && !stands && !life.Log.Room.sparing.Load() {
+		if base, err := life.Log.askCheckpoint(life.Base).resume(); err == nil && base.Pos == life.Base {
+			return clone(base), nil
+		}
+	}
 	base, err := life.Log.ProgressAt(life.Base)
 	if err != nil || life.Start != AfterGap {
 		return base, err
