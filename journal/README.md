@@ -181,6 +181,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A page with no hashes](a-page-with-no-hashes.md) | How is a page answered beside a silent server, or after a crash, and which waits prove nothing? |
 | [The time to a page's answer](time-to-a-page.md) | Which waits made the p99, which are left, and may the chart seal registered servers? |
 | [A page's trips in a row](trips-in-a-row.md) | Which of a page's calls can go side by side, or not at all? |
+| [Bounding a page](bounding-a-page.md) | Which faults made a page read a swept room's past, and which still do? |
 | [Requiring a registry](requiring-a-registry.md) | Which fact lets a roll call do without a silent node? |
 | [Where the time goes](where-the-time-goes.md) | How far is the whole day on separate machines from its limits, and what do the machines and the slowest pages wait for? |
 | [Collating and jumping](collating-and-jumping.md) | How does a pass cross calm history without decoding it, and what replaced the sieve? |

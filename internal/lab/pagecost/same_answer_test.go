@@ -1,6 +1,7 @@
 package pagecost_test
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/objects"
 )
 
@@ -79,7 +81,12 @@ func TestShortCutsGiveTheOraclesAnswer(t *testing.T) {
 }
 
 func wantTheOraclesAnswer(t *testing.T, r *room) {
-	for _, how := range forms[1:] {
+	since := form{"since", func(ctx context.Context, src source.Source, _ *room, q verdict.Query) *report.Report {
+		last := r.replicas[0].name
+		q.Since = source.Bound{Replica: last, Pos: r.ends[last] - r.ends[last]/4}
+		return Must(verdict.Bisect(ctx, src, q))
+	}}
+	for _, how := range append([]form{since}, forms[1:]...) {
 		want := gist(how.ask(t.Context(), r, r, verdict.Query{Room: name, Reducer: objects.Reducer, Oracle: true}))
 		for _, q := range []verdict.Query{{Pace: 2}, {Pace: 1, Exhaustive: true}} {
 			q.Room, q.Reducer = name, objects.Reducer
