@@ -190,6 +190,27 @@ func TestAListedRoomReturnsToTheStreamAndItsNextSplitIsListedWithItsBlock(t *tes
 	})
 }
 
+func TestABusyRoomThatOnlyAwaitsItsNextListingGetsNoVisitBeforeThat(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.misapply(rooms[0])
+		w.count(rooms, 3*blockEvery)
+		before := w.visitsTo(rooms[0])
+		for range 3 {
+			for range blockEvery / time.Second {
+				w.write(rooms[0], slice/12)
+				for _, room := range rooms {
+					w.record(room, 0)
+				}
+				time.Sleep(time.Second)
+			}
+			w.makeBlocks()
+		}
+		if visits := w.visitsTo(rooms[0]) - before; visits < 2 || visits > 4 {
+			t.Errorf("it had %d visits in half a minute", visits)
+		}
+	})
+}
+
 func TestAChangeThatGetsNoBlockCountsAsLagAndIsVisited(t *testing.T) {
 	withStreams(t, func(w *world, rooms []string, _ func()) {
 		w.mu.Lock()
