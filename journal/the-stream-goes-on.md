@@ -32,17 +32,37 @@ The first row grew because its visits no longer fall together with the others'. 
 | Never end the watch | Chosen. |
 | Tell healing from the stream alone | Tried, with a doubt whenever the states were equal. The audit kept finding rooms that healed because a replica had left, which only the roster knows. So a room that differs is also listed once a minute. |
 
+While a listed room only awaits its second listing it is visited every ten seconds. A busy one had two visits a second, and each fetched a whole block. In a small day with old rooms those visits fell from 297 to 122, but their CPU stayed at 3.5 s: it goes to the listings.
+
 A skip still ends the watch, since the stream's cuts have no holes.
 
 ## The audit
 
 `TestTheStreamIsNeverCalmAmidLostServersWhereAVisitListsSomething` delivers generated rooms in runs, with late and lost tails, stalls and old snapshots. After each round in which the stream vouches, a new sweeper must list no split that the last visit didn't.
 
+With safeguards removed, in 2,400 rooms:
+
+| Removed | Rooms that fail |
+| --- | --- |
+| None | 0 |
+| All three doubts at a lost server | 38 |
+| The doubt at a late tail | 7 |
+| The test of whether a log is only behind | 4 |
+| The members' lists, before a log is let go | 1 |
+| Any one of the three doubts, in 1,200 rooms | 0, since another covers it |
+| A log's own last value of a damaged key | 0 |
+
+The package's scripted tests have a case for each of those.
+
 It found [three](bugs/visit-in-doubt-skips-its-newest-records.md) [older](bugs/replica-behind-an-ended-log-is-not-listed.md) [bugs](bugs/excused-log-hides-a-later-order.md).
+
+## The splits that stayed unlisted
+
+Four were traced, from the days' exports and the sweeper's own trace. None was the stream's. Three were drifts in rooms whose restores name no source. Two of those rooms were listed as differing for no known reason, and the third's split was posted, and then became undecided for `bisect` too. One was a skip beside a lost server's unsealed log. The visit that [skipped its newest records](bugs/visit-in-doubt-skips-its-newest-records.md) could leave one unlisted too, but no day was seen to.
 
 ## Marks
 
-A page reads all that has no marks. They were due at 16,384 records with time to spare, and at 65,536 on one worker that rested half the time. They are now due at 8,192, or 4,096 within a minute, and at 16,384 on eight workers at any load. Each record is passed once either way, so the price is in openings: 122 visits for marks where there were 15. A busy room's blocks have 8,192 records, so a lower number would change nothing there.
+A page reads all that has no marks. They were due at 16,384 records with time to spare, and at 65,536 on one worker that rested half the time. They are now due at 8,192, or 4,096 within a minute, and at 16,384 on eight workers at any load. Each record is passed once either way, so the price is in openings: 122 visits for marks where there were 15. Under a short retention a calm room is also visited for that, now half as often: in a day with 8 minutes those visits had 600 records each, and took a fifth of the visits' CPU. A busy room's blocks have 8,192 records, so a lower number would change nothing there.
 
 ## Backlogs and proofs
 

@@ -20,6 +20,7 @@ func TestARoomGoesOnBesideASplitUntilThatMayHaveChanged(t *testing.T) {
 		"a repeat":        {func(s *script) { s.apply("c", "x:2") }, errRepeat},
 		"two orders":      {func(s *script) { s.apply("ab", "x:3", "y:1"); s.apply("c", "y:1", "x:3") }, Alarm(BesideASplit)},
 		"a resync":        {func(s *script) { s.restore("c", 2, "x:1", "x:2") }, Alarm(BesideASplit)},
+		"a bad load":      {func(s *script) { s.restore("d", 99, "x:1", "x:2") }, Alarm(BesideASplit)},
 		"a close":         {func(s *script) { s.apply("abc", "x:3"); s.logs["c"].isClosed = true }, Alarm(BesideASplit)},
 	} {
 		for _, shelver := range []*packtest.Shelver{nil, {}} {
