@@ -2,7 +2,7 @@
 
 ## The problem
 
-With pod names a room gains over 1,000 ended logs a day, and keeps a week of them. A replica that keeps its name gains as many runs. The aim was that a visit, a page and a head cost at most 1.2 times as much at ten times the logs. **Reads and bytes of later heads now meet that. CPU doesn't:** it is linear, at 10 to 60 µs a log.
+With pod names a room gains over 1,000 ended logs a day, and keeps a week of them. A replica that keeps its name gains as many runs. The aim was that a visit, a page and a head cost at most 1.2 times as much at ten times the logs. **Reads and bytes of later heads now meet that. CPU doesn't:** it is linear, at 15 to 40 µs a log.
 
 Three loads were used, on three cores of a busy machine, in single runs. Times varied twofold from one minute to the next, so trust the counts.
 
@@ -12,15 +12,17 @@ Three loads were used, on three cores of a busy machine, in single runs. Times v
 
 | Deploys, ms | 100 logs | 1,000 | 10,000 |
 | --- | --- | --- | --- |
-| A visit to a healthy room, CPU | 8 → 7 | 68 → 26 | 10,488 → not run |
-| A visit to a split room, CPU | 31 → 12 | 258 → 34 | not run → 183 |
-| A later head, the reader's CPU | 3.2 → 1.3 | 15 → 2.7 | 262 → 37 |
+| A visit to a healthy room, CPU | 8 → 5 | 68 → 17 | 10,488 → not run |
+| A visit to a split room, CPU | 31 → 18 | 258 → 14 | not run → 145 |
+| A later head, the reader's CPU | 3.2 → 2.1 | 15 → 6 | 262 → 27 |
 | A later head, kB | 45 → 4 | 577 → 4 | 5,523 → 4 |
-| A bare question that finds a split | 198 → 46 | 523 → 67 | not run → PLACE_BARE |
-| `--live` | 29 → 41 | 88 → 66 | not run → 370 |
+| A bare question that finds a split | 198 → 33 | 523 → 56 | not run → 234 |
+| `--live` | 29 → 30 | 88 → 51 | not run → 223 |
 | `agree` | not run → 75 | 2,650 → 385 | not run |
+| Two hashes, after only | 33 | 71 | 325 |
+| An opening, the three nodes' CPU, after only | 3.5 | 5.2 | 5.8 |
 
-The later column of each pair also has that day's changes to visits, marks and round trips.
+Questions are whole processes, and the later figure is the median of three. It also has that day's changes to visits, marks and round trips.
 
 ## What each change gained
 
@@ -38,7 +40,7 @@ The later column of each pair also has that day's changes to visits, marks and r
 
 Not measured alone: links in binary, a forest in a few allocations, written-off pauses by a search and not pairwise, and a description that all heads share.
 
-The first row of the table was a wrong guess of the note that began this work, which put the cost down to the book's size. Most of it was the roster: cubic where a list's check read records, and only in rooms with `members`, which the earlier benchmark lacked.
+**A wrong guess.** The cost was expected in the book and the head. Most of it was the roster, which weighed each pair of lists, and only in rooms with `members`. `bench aged` gives its past none, so it never showed there.
 
 ## Heads
 
@@ -59,8 +61,8 @@ Both must keep the logs around each healed split, since a listing and a page go 
 
 | At 10,000 logs | Cost |
 | --- | --- |
-| A process's first head: each node sends every run | 220 ms, and 36 ms on each node |
-| A later head: the node digests each run, and the reader lists each log | 37 ms, and 6 ms on each node |
+| A process's first head: each node sends every run | 175 ms, and 29 ms on each node |
+| A later head: the node digests each run, and the reader lists each log | 27 ms, and 5 ms on each node |
 | A visit: the forest, the extent and the roster are made anew | 15 µs a log |
 | `agree` holds its claim to the end of every log, which is what catches a mistake of the judge | A read of each |
 | Each healed split is read again by a page and a listing | About three logs each |

@@ -1,4 +1,4 @@
-# A room's ended logs cost up to their cube
+# A room's ended logs cost their square
 
 **Found by** a model that profiled a long day, and traced by a model that measured rooms of up to 10,000 ended logs.
 
