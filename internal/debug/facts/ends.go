@@ -49,7 +49,7 @@ func (in *Input) ReadEndsOf(wanted func(*timeline.Log) bool) (backstop.Ends, err
 			return nil, err
 		}
 		part := backstop.Part{Log: l.Log, From: first, To: l.Stop}
-		if until := in.Extent.Until; until != nil {
+		if until := in.Extent.Until; until != nil && first <= l.Stop {
 			if part, err = part.Within(until); err != nil {
 				return nil, err
 			}

@@ -63,6 +63,15 @@ func (life *Life) tread() error {
 // HasFooting reports whether Last takes no reading.
 func (life *Life) HasFooting() bool { return life.Footing.Pos == life.End && life.Footing.Cut != nil }
 
+// IsKnownToEndWithin reports whether its footing shows, with no reading, that all the events that a life ever had are among some.
+func (life *Life) IsKnownToEndWithin(events *history.Cut) bool {
+	if !life.HasFooting() {
+		return false
+	}
+	last, err := life.Last()
+	return err == nil && events.Contains(last.Cut)
+}
+
 // lendFooting has a life's log go on from a stored one.
 func (life *Life) lendFooting(stored Footing) {
 	if life.Start != timeline.Restored || stored.Pos < life.Base || stored.Pos > life.End {

@@ -100,6 +100,9 @@ func (r *Range) Holding(l *timeline.Log, cut *history.Cut) (*Part, error) {
 //
 // A snapshot from past the cut is no part of it. One from its ragged end may still lack some of its events.
 func LastInside(life *lineage.Life, through history.Pos, cut *history.Cut) (pos history.Pos, inside bool, err error) {
+	if life.IsKnownToEndWithin(cut) {
+		return through, true, nil
+	}
 	first, err := life.First()
 	if err != nil || !cut.Contains(first.Cut) && first.Cut.Contains(cut) {
 		return 0, false, err

@@ -189,10 +189,13 @@ func askOfPods(t *testing.T, moves int, how podMove) map[string]int {
 	bare := verdict.Query{Room: room, Reducer: r.reducer()}
 	page := bare
 	page.States = []history.Place{r.running[0].end(), r.running[2].end()}
+	last, heir := r.running[0].end(), r.actors[len(r.actors)-1]
+	bounded := bare
+	bounded.Since, bounded.Until = verdict.Bound{Replica: heir.name, Pos: 2}, verdict.Bound{Replica: last.Replica, Pos: last.Pos}
 	for name, question := range map[string]struct {
 		verdict.Query
 		ask func(context.Context, source.Source, verdict.Query) (*report.Report, error)
-	}{"a bare question": {bare, verdict.Bisect}, "a page": {page, verdict.Bisect}, "--live": {bare, verdict.BisectLive}} {
+	}{"a bare question": {bare, verdict.Bisect}, "a page": {page, verdict.Bisect}, "--live": {bare, verdict.BisectLive}, "a range": {bounded, verdict.Bisect}} {
 		var got string
 		read[name] = r.logsRead(func() { got = answer(Must(question.ask(ctx, r, question.Query))) })
 		question.Exhaustive = true
