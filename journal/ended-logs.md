@@ -36,6 +36,7 @@ Questions are whole processes, and the later figure is the median of three. It a
 | And a long log's closed runs | A test of 60 runs | 70 kB | Under 4 kB |
 | A search by time takes no new head for an ended log, and one call for all earlier runs | The day: `--since`, pod names | Over 5 s | 2.8 s |
 | And no call where the book's clock is earlier | The same: time in searches | 1,265 ms | 21 ms |
+| A bound by position goes by old logs' stored cuts, and by links that say their source had no hole | 240 moves after crashes: `--since` and `--until` | 86 logs read with the cuts alone | As at 24 moves |
 | A query ends a lane 16 events after it has moved, and not 4,096 | 40 moves, 600 events apart: unswept; `--exhaustive` | 1,130 ms; 3,592 ms | 269 ms; 372 ms |
 
 Not measured alone: links in binary, a forest in a few allocations, written-off pauses by a search and not pairwise, and a description that all heads share.

@@ -27,10 +27,10 @@ const (
 	hasCut
 )
 
-type linkFlags [10]*bool
+type linkFlags [11]*bool
 
 func (l *Link) flags() linkFlags {
-	return linkFlags{&l.AtFloor, &l.Sure, &l.Guessed, &l.Contested, &l.Attached, &l.Doubted, &l.Occupied, &l.Inferred, &l.Nameless, &l.Faithful}
+	return linkFlags{&l.AtFloor, &l.Sure, &l.Guessed, &l.Contested, &l.Attached, &l.Doubted, &l.Occupied, &l.Inferred, &l.Nameless, &l.Faithful, &l.Unholed}
 }
 
 func (l *Link) counts() [5]*uint64 {

@@ -36,6 +36,9 @@ func (r *Range) withOlderHoles(l *timeline.Log, pos history.Pos, cut *history.Cu
 	}
 	heard, holes := cut, history.NewCut(cut.Origins())
 	for life := forest.At(history.Place{Replica: l.Replica, Pos: pos}); life != nil && life.Source != nil; life = life.Source {
+		if life.Unholed {
+			continue
+		}
 		taken, err := life.Source.Last() // which is cached, and is where most snapshots are taken
 		if life.From.Pos < life.Source.End {
 			taken, err = life.Source.Log.ProgressAt(life.From.Pos)
