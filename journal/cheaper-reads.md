@@ -47,8 +47,12 @@ I had expected a quarter. SHA-256 is a quarter of what is left, and the rest is 
 | The watch for silent logs, 7% of the nodes' CPU with four old rooms | A room with a seal was laid out anew each second in which it got a record | Only for a sealed run's own records |
 | A checkpoint in an early run | It copied all the later runs | Only that one |
 
+On a small long day with four rooms of 1,000 moves, once each, repair's comparisons fell from 5.2 CPU-s to 2.4, and the watch from 3.7 to 1.1. All of the nodes' work went from 44 to 40, with other changes between the two runs. Saves were too few to show there.
+
 ## What is left
 
+- **Those two still go over all of a room's runs after each claim, import or expiry,** so their cost isn't flat.
 - A save still encodes and hashes all of a room's runs, and a round adds up their digests. A head, a poll and a streamed block go over them too. Each is some tens of nanoseconds to a few hundred for a run.
 - **A copied short block is spelled out before it counts,** which [keeps one node's fault from spoiling two](bugs/spoilt-short-block-counts-as-a-copy.md). That was 27% of a returning node's CPU, and 5% of all nodes' in a storm. It only gains what the speller did. Leaving it to the scrub would undo that fix.
 - The index's first level holds up to twenty layers, and each walk opens them all. Walks were a tenth of the nodes' CPU with a retention of 100 s.
+- A merge that spells records out is now the largest single cost: a fifth of the nodes' CPU on the long day, where reads are 7%.
