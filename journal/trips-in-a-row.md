@@ -23,6 +23,8 @@ A flush that was begun early belongs to one context, and serves once. Any other 
 
 `TestAPageMakesFewTripsInARow` counts them on a simulated clock, with a node silent and TLS as one: two hashes went from 8 to 4, `--live` from 6 to 4, and a bare page from 8 to 5.
 
+On idle nodes of one machine a trip takes a millisecond, so little shows there. With a node paused, 322 bare questions in turn with the old program took a median of 37.6 ms for 39.6, and 344 with `--live` 46.5 for 48.1. That is without the row on replicas that have left. The gain on busy nodes wasn't timed.
+
 **The cost.** A flush that brings nothing still has its read, and a summoned recorder makes one more vouch to each node.
 
 ## What failed
@@ -43,3 +45,5 @@ A flush that was begun early belongs to one context, and serves once. Any other 
 ## The flush's tail
 
 Each step of 1,486 flushes was logged in the reader, the nodes and the recorders, on four shared cores. The median took 12 ms, and the slowest twentieth over 75. In those that were read, no step waited for a timer, a round or a dead node. The time lay between a message's sending and its goroutine's running, about 10 ms or more at each of six hops, and most of it in the benchmark's own process, which holds all the recorders beside the generator. A log that has a pack under way takes two saves in a row. With a node down each save is the slower of two fsyncs, and no third can stand in.
+
+In a day on a crowded machine the flush went with the acknowledgements in every quarter: medians of 318, 1,632, 233 and 918 ms beside 210, 1,174, 239 and 1,683. So it is as slow as saving is, and why that was slow there wasn't traced. The changes to flow control since b9afdfe7 showed no cost at a light load: in one pair of calm days, acknowledgements took 55 and 640 ms on b9afdfe7 (median and p99), and 56 and 633 on 9a32fc4f.
