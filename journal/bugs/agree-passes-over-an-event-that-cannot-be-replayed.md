@@ -17,3 +17,5 @@ After expiry a whole state can't be replayed up to its next snapshot. The range 
 **Tests.** `TestAKeyedEventThatNothingCanVouchForGetsNoAgreement` and `TestAnAgreementOnAWholeStateBeginsAtItsFirstSnapshotSinceExpiry`, and "concurrent events that use Dates agree, unless a later write hides a fault" in the Node package.
 
 **Cost.** The rule alone refused healthy Node rooms whose concurrent events call a `Date`'s methods, look into an object with no prototype or change one that two keys share: the reducer's guess was made on their JSON, and missed. [The package now records those fields](fetched-date-is-replayed-as-text.md), and guesses that equal objects were one. The guess then confirms the record. Rooms whose concurrent events call the methods of a class's instance stay refused.
+
+In 300 random Redux rooms from seed 5001, none of the 132 sound ones whose events commute was `undecided`. Two others were, which weren't traced. In 17,379 generated rooms with Go reducers, no printed refusal came of this rule. No fleet was measured.
