@@ -119,5 +119,5 @@ func DoubtsReducer(t *pass.Tally) bool {
 	return t.Failed >= culprit.TrialFailures && 2*t.Failed > t.Tried
 }
 
-// Overtaken reports whether a pass failed only because records that its state names have expired or moved.
+// Overtaken reports whether a pass failed only because records that its state names have expired.
 func Overtaken(err error) bool { return overtaken(err) }

@@ -1,9 +1,11 @@
 package visit_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -11,8 +13,10 @@ import (
 	"example.com/splitpoint/internal/debug/lookup"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/reducer/kv"
 )
 
 var lateTails = flag.Uint64("late-tails", 30, "rooms in which a run's last records come late")
@@ -95,4 +99,51 @@ func timesOf(runs []lookup.Run) (times []int64) {
 		times = append(times, run.Earliest, run.Latest)
 	}
 	return times
+}
+
+// outrun is a room whose next few heads are each outdated by a late run, so that no record past some position can be read.
+type outrun struct {
+	*stage
+	heads atomic.Int64
+	past  history.Pos
+}
+
+func (o *outrun) Head(ctx context.Context, room string) (source.Head, error) {
+	o.heads.Add(-1)
+	return o.stage.Head(ctx, room)
+}
+
+func (o *outrun) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
+	for _, r := range ranges {
+		if o.heads.Load() >= 0 && r.To > o.past {
+			return nil, source.Moved(r)
+		}
+	}
+	return o.stage.Read(ctx, room, ranges)
+}
+
+func TestALateRunDuringAVisitOrAQueryCostsNoMarks(t *testing.T) {
+	const events, swept = 8000, 7900
+	for heads := range int64(4) {
+		o := &outrun{stage: newStage(sim.Config{Events: events, Keys: 32}), past: swept + 50}
+		sweeper := visit.NewSweeper(o, o, kv.Reducer{})
+		sweeper.Pace = pace
+		o.landThrough(swept)
+		sweep(t, sweeper)
+		o.landThrough(events)
+		o.heads.Store(heads)
+		asked := o.costOf(func() {
+			Must(verdict.Bisect(t.Context(), o, verdict.Query{Room: room, Pace: pace, Reducer: kv.Reducer{}}))
+		})
+		o.heads.Store(heads)
+		visited := o.costOf(func() {
+			for o.heads.Load() >= 0 {
+				_, _ = sweeper.Visit(t.Context(), room, visit.Brief{NotPlain: true}) // one may fail
+			}
+			sweep(t, sweeper)
+		})
+		if asked.MarksRead > 3000*(heads+1) || visited.Records > 2000 {
+			t.Errorf("with %d outdated heads a query cost %+v, and the visits %+v", heads, asked, visited)
+		}
+	}
 }
