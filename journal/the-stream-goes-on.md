@@ -32,7 +32,7 @@ The first row grew because its visits no longer fall together with the others'. 
 | Never end the watch | Chosen. |
 | Tell healing from the stream alone | Tried, with a doubt whenever the states were equal. The audit kept finding rooms that healed because a replica had left, which only the roster knows. So a room that differs is also listed once a minute. |
 
-While a listed room only awaits its second listing it is visited every ten seconds. A busy one had two visits a second, and each fetched a whole block. In a small day with old rooms those visits fell from 297 to 122, but their CPU stayed at 3.5 s: it goes to the listings.
+While a listed room only awaits its second listing it is visited every ten seconds. A busy one had two visits a second, and each fetched a whole block. In a small day with old rooms those visits fell from 297 to 122, but their CPU stayed at 3.5 s. Part of that was a mistake of this change: a block from before a seed passed for a new run of a log that had ended, and the watch never warmed up. With that mended, a day of 80 s in place of 100 had 69 such visits, and 1.6 s.
 
 A skip still ends the watch, since the stream's cuts have no holes.
 
@@ -67,3 +67,20 @@ A page reads all that has no marks. They were due at 16,384 records with time to
 ## Backlogs and proofs
 
 Neither may [take the cores from alarms](bugs/backlogs-and-proofs-hold-up-alarms.md) any more. That change has only its tests: on four cores the sweeper kept up with any past that the nodes could take.
+
+## What is left
+
+With one sick server in 48, a day of 100 s at 39,000 records a second took 6.7 µs of the sweeper for each record, its reducer and fixed costs included. Its lag was 12 to 20 s, and it listed all 35 splits within 19 s. Marks took 3.0 µs for each record that they covered, and the stream 0.95. Only about half of the records were marked in so short a day, so a long one costs more.
+
+With old rooms and only nine servers it took 24 µs, since each loss there touches nearly half of the rooms:
+
+| Visits for | Count | CPU, s |
+| --- | --- | --- |
+| An old snapshot or a replaced run | 969 | 5.2 |
+| Records that the stream's node seems to lack | 546 | 3.0 |
+| A listed split, or a doubt beside one | 105 | 2.2 |
+| Marks | 170 | 1.3 |
+
+The second row is recorders that came back before the first look at their heads. A head could say that the log had paused.
+
+Memory wasn't worked on. With 1,200 rooms the live heap was 0.4 GB, with no large part.
