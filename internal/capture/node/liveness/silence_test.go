@@ -20,7 +20,7 @@ type stillRooms struct {
 }
 
 func (r *stillRooms) Changed(protocol.Cursor) ([]string, protocol.Cursor, error) {
-	return r.changed, protocol.Cursor{Life: 1}, nil
+	return slices.Clone(r.changed), protocol.Cursor{Life: 1}, nil
 }
 
 func (r *stillRooms) Holding(string, *string) (protocol.Holding, error) {
