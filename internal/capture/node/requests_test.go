@@ -57,6 +57,7 @@ func TestNonsensicalQuestionsDoNoHarm(t *testing.T) {
 		{protocol.Copy, protocol.CopyRequest{}}, {protocol.Fetch.Method, protocol.FetchRequest{}},
 		{protocol.Floors.Method, []string{}}, {protocol.ListMarks.Method, []string{}},
 		{protocol.Inventory.Method, protocol.Cursor{}}, {protocol.Hurry.Method, time.Duration(0)},
+		{protocol.ReadShort.Method, []protocol.Part{}},
 	}
 	withCluster(t, 3, func(r *rig) {
 		rec := r.recorder("recorder")

@@ -56,34 +56,55 @@ func TestAnOrdinaryRoomIsAnsweredFromItsMarks(t *testing.T) {
 	}
 }
 
+// badLoadAfter has b resync from a so many times, and then load one of its snapshots wrongly. It returns that restore too.
+func badLoadAfter(resyncs int) (*play, object) {
+	p, a, b := newPlay()
+	for range resyncs {
+		run(100, "k+1", a, b)
+		b.takeOver(a, "")
+	}
+	run(100, "k+1", a, b)
+	b.takeOver(a, "k+7")
+	restore := b.records[len(b.records)-1]["restore"].(object)
+	run(100, "k+1", a, b)
+	return p, restore
+}
+
+// requireTheLoaderNamedSweptOrNot returns the answer after a sweep, which tells its progress.
+func requireTheLoaderNamedSweptOrNot(t *testing.T, p *play, progress func(done, total int64)) *report.Report {
+	t.Helper()
+	src, q := p.capture(), verdict.Query{Reducer: p.reducer()}
+	unswept := ask(t, src, q)
+	p.sweep(t, src)
+	q.Progress = progress
+	swept := ask(t, src, q)
+	Equal(t, "the answer", answer(swept), answer(unswept))
+	Equal(t, "it names the loader", strings.HasPrefix(gist(swept), "drift on b [k]"), true)
+	return swept
+}
+
 // With 40 resyncs the logs are too long for the judge to get them whole, so the full pass goes in rounds.
 func TestAnOddRoomIsExaminedAfresh(t *testing.T) {
 	t.Parallel()
 	for resyncs, inRounds := range map[int]bool{2: false, 40: true} {
-		p, a, b := newPlay()
-		for range resyncs {
-			run(100, "k+1", a, b)
-			b.takeOver(a, "")
-		}
-		run(100, "k+1", a, b)
-		b.takeOver(a, "k+7")
-		delete(b.records[len(b.records)-1]["restore"].(object), "from")
-		run(100, "k+1", a, b)
-
-		src, q := p.capture(), verdict.Query{Reducer: p.reducer()}
-		unswept := ask(t, src, q)
-		p.sweep(t, src)
+		p, restore := badLoadAfter(resyncs)
+		delete(restore, "from")
 		starts := 0
-		q.Progress = func(done, _ int64) {
+		swept := requireTheLoaderNamedSweptOrNot(t, p, func(done, _ int64) {
 			if done == 0 {
 				starts++
 			}
-		}
-		swept := ask(t, src, q)
-		Equal(t, "the answer", answer(swept), answer(unswept))
-		Equal(t, "it names the loader", strings.HasPrefix(gist(swept), "drift on b [k]"), true)
+		})
 		Equal(t, "the sweeper's share", swept.Background, report.Background{})
 		Equal(t, "the pass began again, in rounds", starts > 1, inRounds)
 		Equal(t, "a note says why", slices.Contains(swept.Notes, `replica "b" loaded a snapshot that fits none of its possible sources`+", so the history was examined afresh"), true)
+	}
+}
+
+func TestABadLoadFromANamedSourceGetsOneAnswerSweptOrNot(t *testing.T) {
+	t.Parallel()
+	for _, resyncs := range []int{2, 40} {
+		p, _ := badLoadAfter(resyncs)
+		requireTheLoaderNamedSweptOrNot(t, p, nil)
 	}
 }
