@@ -63,7 +63,7 @@ func (d *damage) mayGoOn(found *Finding, s Sighting) bool {
 func (d *damage) StillHeld(found *Finding, s Sighting) bool {
 	switch {
 	case s.Faulty == judge.Neither:
-		return d.InSight(s.Incident, 0) && d.InSight(s.Incident, 1) || d.CarriedOn(s, func(i *judge.Incident, side int) bool { return d.Owners(i, side).InUse })
+		return d.InSight(s.Incident, 0) && d.InSight(s.Incident, 1) || d.CarriedOn(found, s, func(i *judge.Incident, side int) bool { return d.Owners(i, side).InUse })
 	case d.OutOfSight(s.Incident.Sides[s.Faulty]), d.keptByTheLoader(s):
 		return true
 	}
@@ -99,8 +99,8 @@ func (d *damage) Overwritten(keyless *Finding, hidden *judge.Split, incident *ju
 }
 
 // CarriedOn reports whether two lineages in use hold the two records of an event, and differ on its keys. Another split may have taken the blame there.
-// One that has lost its record may hold either.
-func (d *damage) CarriedOn(s Sighting, inUse func(_ *judge.Incident, side int) bool) bool {
+// One that has lost its record may hold either. Two that were seen to be rid of the split differ by something later.
+func (d *damage) CarriedOn(found *Finding, s Sighting, inUse func(_ *judge.Incident, side int) bool) bool {
 	if s.Kind != judge.Disputed && s.Kind != judge.Content {
 		return false
 	}
@@ -120,8 +120,18 @@ func (d *damage) CarriedOn(s Sighting, inUse func(_ *judge.Incident, side int) b
 	}
 	return slices.ContainsFunc(s.Keys, func(key string) bool {
 		return slices.ContainsFunc(d.Damagers(key), func(i *judge.Incident) bool {
-			return inUse(i, 0) && inUse(i, 1) && (opposed(i, 0) || opposed(i, 1))
+			return inUse(i, 0) && inUse(i, 1) && (opposed(i, 0) || opposed(i, 1)) && !d.healedBefore(found, i)
 		})
+	})
+}
+
+// healedBefore reports whether a split had healed between an incident's two lineages.
+func (d *damage) healedBefore(found *Finding, later *judge.Incident) bool {
+	return slices.ContainsFunc(found.Sightings, func(s Sighting) bool {
+		leadsTo := func(side int) bool {
+			return d.Descends(later.Sides[side], s.Incident.Sides[0]) && d.Descends(later.Sides[1-side], s.Incident.Sides[1])
+		}
+		return s.Incident.Healed() && (leadsTo(0) || leadsTo(1))
 	})
 }
 

@@ -247,7 +247,7 @@ func (h *Healer) bothSidesStay(found *finding.Finding, s finding.Sighting) bool 
 	surelyInUse := func(i *judge.Incident, side int) bool {
 		return slices.ContainsFunc(h.InUse, func(e *facts.End) bool { return h.Holds(e, i, side) && !h.mayHaveMoved(e) })
 	}
-	return h.Damage.CarriedOn(s, surelyInUse) && h.allPlaced(found)
+	return h.Damage.CarriedOn(found, s, surelyInUse) && h.allPlaced(found)
 }
 
 func (h *Healer) allPlaced(found *finding.Finding) bool {

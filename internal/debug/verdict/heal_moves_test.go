@@ -1,6 +1,10 @@
 package verdict_test
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/splitpoint/history"
+)
 
 // Only c's last state is without the repeat. Either c has moved to c2, or it has stayed and c2 has loaded b's state.
 func TestALogThatMayHaveMovedDoesNotShowThatASplitLasts(t *testing.T) {
@@ -44,4 +48,34 @@ func TestAHealthyMoveKeepsNoContentSplitUnhealed(t *testing.T) {
 	heir.restores(c, "", "state", false)
 	run(2, "k=5", a, b, heir)
 	p.want(t, "content a:1 [k] healing unknown")
+}
+
+// b's log ends while k still differs. Its heir is rid of that, and splits on k again.
+func TestASplitThatHealedAfterAMoveDoesNotLastByALaterOne(t *testing.T) {
+	for _, kind := range []string{"content", "disputed"} {
+		for _, overwritten := range []bool{true, false} {
+			p, a, b := newPlay()
+			heir := p.cast("b2")
+			run(1, "k=1", a, b)
+			fault := deed{history.ID{Origin: "kim", Seq: 2}, []string{"kim:1"}, "k=2"}
+			p.numbers["kim"]++
+			if kind == "content" {
+				a.apply(fault)
+				fault.payload = "k=3"
+				b.apply(fault)
+			} else {
+				a.botch(fault, "k=4")
+				b.botch(fault, "k=3")
+			}
+			run(1, "n+1", a, b)
+			b.log("check", "state")
+			heir.loads(*b, len(b.records))
+			run(1, "n+1", a, heir)
+			run(1, map[bool]string{true: "k=6", false: "k+6"}[overwritten], a, heir)
+			run(1, "n+1", a, heir)
+			heir.botch(a.make("k+1"), "k+7")
+			run(1, "n+1", a, heir)
+			p.want(t, kind+" kim:2 [k]"+map[bool]string{true: " healed; lasting misapplied a:1 on b2 [k]"}[overwritten])
+		}
+	}
 }
