@@ -145,8 +145,13 @@ func (j judge) split(q question, r *report.Report) (Grade, error) {
 func (j judge) earlierSplit(then *truth, r *report.Report) (Grade, error) {
 	earlier := judge{then, j.period, j.backlogs}
 	err := cmp.Or(earlier.names(r.Culprit), locates(r.Culprit))
-	if r.Lasting != nil {
+	switch f := j.Fault; {
+	case r.Culprit.Healed == report.Unhealed:
+		err = cmp.Or(err, errors.New("it says that an earlier split lasts, which has healed"))
+	case r.Lasting != nil:
 		err = cmp.Or(err, j.names(r.Lasting))
+	case f != nil && f.FirstAlike.IsZero() && !j.touched(j.period):
+		err = cmp.Or(err, errors.New("it names only an earlier split, and the replicas have differed since the last one"))
 	}
 	if err != nil {
 		return Wrong, err

@@ -226,3 +226,27 @@ func TestWhichRunsASickServerHolds(t *testing.T) {
 		Equal(t, name, c.run.held(period{second(60), second(65)}), c.held)
 	}
 }
+
+func TestAnOldRoomsEarlierSplitAnswersNoPage(t *testing.T) {
+	for name, c := range map[string]struct {
+		want   Grade
+		change func(s *scene, todays *report.Culprit)
+	}{
+		"by two hashes":                 {Wrong, func(s *scene, _ *report.Culprit) { s.report.Live = nil; s.byHashes() }},
+		"by the running replicas":       {Wrong, func(s *scene, _ *report.Culprit) { s.report.Live.Compared = true }},
+		"alone, while today's lasts":    {Wrong, func(*scene, *report.Culprit) {}},
+		"as lasting":                    {Wrong, func(s *scene, _ *report.Culprit) { s.alikeSince(30); s.report.Culprit.Healed = report.Unhealed }},
+		"beside a false lasting one":    {Wrong, func(s *scene, todays *report.Culprit) { s.report.Lasting, todays.Replica = todays, "a" }},
+		"beside today's":                {Vague, func(s *scene, todays *report.Culprit) { s.report.Lasting = todays }},
+		"alone, once today's has ended": {Vague, func(s *scene, _ *report.Culprit) { s.alikeSince(30) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, id := newScene(report.Misapplied), thirdID
+			earlier, named := *s.Fault, *s.culprit
+			earlier.Planted, earlier.Events, named.ID, named.Healed = second(12), []history.ID{id}, &id, report.Healed
+			s.Earlier, s.report.Culprit, s.report.Live = []*fault{&earlier}, &named, new(report.Live)
+			c.change(s, s.culprit)
+			s.expect(t, c.want)
+		})
+	}
+}
