@@ -112,6 +112,9 @@ func TestAReaderThatKnowsTheRetiredLogsSeesWhatANewOneDoes(t *testing.T) {
 			r.awaitWhole()
 			r.requireLogsAsANewReaderHasThem()
 		}
+		wasIdle := r.logsBy(r.reader)[0].Idle
+		time.Sleep(10 * time.Second)
+		Equal(t, "the first log that went on grows more idle", r.logsBy(r.reader)[0].Idle-wasIdle > 9*time.Second, true)
 	})
 }
 
