@@ -167,3 +167,60 @@ Four models that had made none of these changes read the other checks that v0.7 
 | The Node package's `exact.test.ts` | It had dropped its cases of `structuredClone`. | **Restored** |
 
 The benchmarks' big rooms now log a check after their first event, since a start with no restore is a guess. That is an easier load, so runs from before and after can differ by it.
+
+## The changes after 9a32fc4f
+
+A model that wrote none of them read every change to an existing test, checker or load, up to c82f332e. A verdict rests on reading unless it names a sabotage.
+
+### Looser, and tightened
+
+| Check | What it let through | Now |
+| --- | --- | --- |
+| The day's judge, of `--live` in an old room | An answer that named only a healed split while today's fault lasted, or said that the healed one lasts, was `vague`. Forged reports showed both. | Both are `wrong`. Days that ran before c82f332e had the easier judge. |
+| `TestAReaderThatKnowsTheRetiredLogsSeesWhatANewOneDoes` | Any `Idle` that is too small. It passed with a client whose remembered logs never age, which the old assertion catches. The new test of closed logs did catch it. | It demands that `Idle` grows, and fails with that client. It still doesn't demand equal values. |
+| `TestAnOddRoomIsExaminedAfresh` | Its restore lost its `from`. The case with one moved to a test that doesn't compare swept and unswept answers. | `TestABadLoadFromANamedSourceGetsOneAnswerSweptOrNot` compares them in the old rooms. |
+| `TestNonsensicalQuestionsDoNoHarm` | It was unchanged, but readers now use `ReadShort`, which it didn't call. | It calls that too. |
+| The stream's audit | It knew a split by its kind and event, so one listed drift excused every later drift. | A drift is known by its replica and keys. No sabotage has shown that this catches more. |
+
+### Still looser
+
+| Check | What it lets through |
+| --- | --- |
+| The stream's audit, in a room with a listed split | It compares neither healing nor `Unexplained`, and can't tell two drifts of one key on one replica apart. Such rooms used to stay out of the stream. With the doubt for a damaged key that is equal again taken out, package `calm` and the audit amid lost servers (6 rooms a scenario) both pass. Only the visit each minute would then show the healing. |
+| `TestALogThatIsOnlyBehindIsWaitedForLonger` | The rule changed with it. A log that is behind now gets the extra minute if one other log has passed through its values, where all had to. The old order, which wanted no extra wait, is gone. Giving every such log the minute fails this test, but not that audit. |
+| The day's listings, with a retention | A fault that is older than the retention may leave the list, healed or not, and counts as it was first listed. Nothing checks that it stayed until it expired, or that its incident is kept. This also holds for shards, where it used to be a miss. |
+| The day's leads | In an old room a lead may name any earlier split, even one before `--since`. It must be true of that split, and the refusal is a miss either way. |
+| The day's reading back | It gets eight patiences, where it had four. With a retention it excuses records that would expire by its deadline: under `--long`, those older than about six minutes, of eight. |
+| `askByHashes` | It allows one more error: that a hash is on another replica. That must be true, and the state must be a drift that its own log doesn't show. |
+
+Old rooms are new load, and ease no other room's. They get no storm, resync only from a sound replica, and are never asked a bare question without `--since`.
+
+### As strict, or stricter
+
+| Check | Why |
+| --- | --- |
+| `.ci/run` | With its programs stubbed, a failure of each of 18 commands failed the run, those in the background too. If a foreground step fails, the background steps' output is lost. |
+| `deploy_test.go`, `visit_test.go` | They count the method that readers now call. The first still counts the old one, and the second also counts records. |
+| The soak, the crowded schedules, and repeats of expired records | Each lost an excuse for an open bug. |
+| Reading back past positions that expire meanwhile | The comparison still finds them lost if they were too young. |
+| The storm | It is as dense in a day of the usual length, and denser in a longer one. |
+| `calm`'s abandoned states and returning logs, and `Differs` | Each wants the named doubt or difference where it wanted an alarm. The healthy twins of the rules must now also have no doubt. |
+| The test of troubled files | A split no longer keeps a room from the stream, so a laggard stands in for it. Another test demands that such a room's next split is listed with its block. |
+| `lanes.txt` | The steps that waited for an ended lane are examined a round sooner, with the same verdict. |
+| The tests of `ErrInGap` | A new opening may now fill a gap. A run that goes back is still refused, and the filled log is read back. |
+| `TestRowsOutlastAPauseAndACrash` | It wants the same generation after a clean restart, and a new one after a crash, which may be a snapshot's start. That costs availability and hides nothing. |
+| The nine specimens that left `open` | They are held to the whole judge. |
+
+### Which answers changed
+
+`sameanswers` didn't fit on three busy cores. Its notes were compared after one round, not four, between 9a32fc4f and 43219f2d: about 5,700 answers of 561 tests. That leaves out package `sweep`, the campaigns of `truth`, and the tests that the old side had yet to reach.
+
+| Change | Intended? |
+| --- | --- |
+| A listing with splits may be `Clear`, in about 60 tests | Yes: such a room returns to the stream. |
+| Fewer notes that the history was examined afresh, and fewer replays as evidence | Yes: those passes are no longer made. |
+| An agreement on whole states past expiry begins later, in three tests. Four refusals give another detail, and one of those has the reason `earlier` for `undecided`. | Yes: no agreement passes over a record that nothing vouches for. |
+| `healed` changes in four answers: two from false to unknown, one from true to false, and one from unknown to false. One specimen loses a lasting drift of unknown healing. | They fit the fixes to healing, and the specimens pass the judge. They weren't traced to a commit each. |
+| `"keys": null` for `[]`, for a bad load that names no key | **No.** Since 65d38bec, `keyFoundAs` returns nil. |
+| One refusal among silent recorders has a lead and other missing ranges | Not traced. It may be timing. |
+| 146 answers of the pinned rooms | Mostly other questions: the test draws a number for each mark that it may drop, so other marks shift all later draws. Without that draw 24 of 1,402 differ. Twenty are listings, three lack the note on a reducer of another name, and one refusal isn't given. Those weren't traced. Both sides pass the judge. |
