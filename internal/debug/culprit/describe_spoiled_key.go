@@ -67,7 +67,7 @@ func keyFoundAs(terms map[string]history.StateHash, records iter.Seq2[*timeline.
 			}
 		}
 	}
-	return nil, nil
+	return []string{}, nil // which is no null in JSON
 }
 
 // termsBefore returns, for each key that a life or its heirs have touched, its part of the snapshot's hash if all that the load added lay there.

@@ -26,5 +26,6 @@ func TestABadLoadByHashNamesAKeyOnlyIfThatMakesUpTheWholeDifference(t *testing.T
 		c := ask(t, w, verdict.Query{Reducer: kv.Reducer{}}).Culprit
 		Equal(t, "the culprit", fmt.Sprint(c.Kind, " on ", c.Replica, " ", *c.Between), "drift on b [0 1]")
 		Equal(t, fmt.Sprint("its keys after loading ", loaded), fmt.Sprint(c.Keys), want)
+		Equal(t, "they are null in JSON", c.Keys == nil, false)
 	}
 }
