@@ -221,6 +221,6 @@ Old rooms are new load, and ease no other room's. They get no storm, resync only
 | Fewer notes that the history was examined afresh, and fewer replays as evidence | Yes: those passes are no longer made. |
 | An agreement on whole states past expiry begins later, in three tests. Four refusals give another detail, and one of those has the reason `earlier` for `undecided`. | Yes: no agreement passes over a record that nothing vouches for. |
 | `healed` changes in four answers: two from false to unknown, one from true to false, and one from unknown to false. One specimen loses a lasting drift of unknown healing. | They fit the fixes to healing, and the specimens pass the judge. They weren't traced to a commit each. |
-| `"keys": null` for `[]`, for a bad load that names no key | **No.** Since 65d38bec, `keyFoundAs` returns nil. |
+| `"keys": null` for `[]`, for a bad load that names no key | No: 65d38bec had `keyFoundAs` return nil. It is mended, with a test. |
 | One refusal among silent recorders has a lead and other missing ranges | Not traced. It may be timing. |
 | 146 answers of the pinned rooms | Mostly other questions: the test draws a number for each mark that it may drop, so other marks shift all later draws. Without that draw 24 of 1,402 differ. Twenty are listings, three lack the note on a reducer of another name, and one refusal isn't given. Those weren't traced. Both sides pass the judge. |
