@@ -177,3 +177,17 @@ func TestADeadNodeAloneAddsNoProviso(t *testing.T) {
 		Equal(r.T, "what is taken on trust", r.reportOf(r.reader).Unconfirmed, source.Restart{})
 	})
 }
+
+// After all the nodes have restarted, one may be ready before it has met both others.
+func TestANodeThatIsOnlyTheLastToAnswerIsntTakenForDown(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		r.awaitWhole()
+		r.kill(r.names()...)
+		r.cut("n0", "n1")
+		r.start(r.names()...)
+		time.Sleep(10 * time.Second)
+		r.slowToReach("n1")
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}

@@ -14,6 +14,16 @@ type restarted struct {
 	unconfirmed map[string]protocol.Lapse
 }
 
+// anyNeeds reports whether some node's restart stays in doubt unless a peer answers.
+func anyNeeds(byNode map[string]restarted, peer string) bool {
+	for _, r := range byNode {
+		if _, doubted := r.unconfirmed[peer]; doubted && slices.Contains(r.unmet, peer) {
+			return true
+		}
+	}
+	return false
+}
+
 // noteRestarts finds the nodes whose answers count though, since they started, they haven't heard one of the room's that gave none.
 // Where no witnesses confirm such a restart, its time counts as that of a restore does, while the other node is absent.
 func (v *view) noteRestarts(byNode map[string]restarted, candidates []cluster.Node) {
