@@ -1,5 +1,5 @@
 // A record says in which fields there were Dates, but not which of those fields' texts they are. Only those that a run reads can matter.
-import { bareWord, payloadDatesWord, stateDatesWord, wordAt } from "./form.js";
+import { bareWord, payloadDatesWord, stateDatesWord, textsAt, wordAt } from "./form.js";
 import { eachValue, replace, type Inputs } from "./inputs.js";
 import { isDateText } from "./json.js";
 import { isBranch } from "./layout.js";
@@ -43,12 +43,17 @@ export class DateFields {
   }
 }
 
+export const holdsDate = (value: unknown): boolean => new DateFields(stateDatesWord).add(value).form.length > 0;
+
+export const mayHaveDateText = (json: string): boolean => /T\d\d:\d\d:\d\d\.\d{3}Z"/.test(json);
+
 /** Gives the mixture that a form stands for, or nothing if it names no Date and no object that inherits nothing. */
 export function recordedMixture(form: string[]): Mixture | undefined {
   if (!form.some((word) => [stateDatesWord, payloadDatesWord, bareWord].includes(word.charAt(0)))) return undefined;
-  const isDate = (_: number, field: string, isOfPayload: boolean): boolean => {
-    const word = isOfPayload ? payloadDatesWord : stateDatesWord;
-    return form.includes(word) || form.includes(wordAt(word, field));
+  const words = new Set(form);
+  const isDate = (_: number, field: string, stateKey: string | undefined): boolean => {
+    const word = stateKey === undefined ? payloadDatesWord : stateDatesWord;
+    return (words.has(word) || words.has(wordAt(word, field))) && (stateKey === undefined || !words.has(textsAt(stateKey)));
   };
   const hasBare = form.some((word) => word.startsWith(bareWord));
   return new Mixture(isDate, (field) => hasBare && form.includes(wordAt(bareWord, field)));
@@ -61,18 +66,16 @@ export class Mixture {
   /** It is false while values are only being recorded. */
   isListening = false;
 
-  constructor(readonly isDate: (nth: number, field: string, isOfPayload: boolean) => boolean, readonly isBare: (field: string) => boolean = () => false) {}
+  constructor(readonly isDate: (nth: number, field: string, stateKey: string | undefined) => boolean, readonly isBare: (field: string) => boolean = () => false) {}
 
   readonly disguise = (inputs: Inputs): void => {
-    let [texts, isOfPayload] = [0, true];
-    eachValue(inputs, (holder, key, field) => {
+    let texts = 0;
+    eachValue(inputs, (holder, key, field, stateKey) => {
       const text = holder[key];
-      const liesInPayload = isOfPayload;
-      if (holder === (inputs as object)) isOfPayload = false; // which is visited after all that it holds
       if (isBranch(text) && this.isBare(field)) Object.setPrototypeOf(text, null);
       if (!isDateText(text)) return;
       const nth = texts++;
-      const value = this.isDate(nth, field, liesInPayload) ? new Date(text) : text;
+      const value = this.isDate(nth, field, stateKey) ? new Date(text) : text;
       if (holder === (inputs as object) || holder === inputs.before) this.read.add(nth); // it is handed over as it is
       const get = () => (this.isListening && this.read.add(nth), value);
       Object.defineProperty(holder, key, { get, set: (other: unknown) => { replace(holder, key, other); } });

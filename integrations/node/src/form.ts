@@ -138,4 +138,7 @@ export const instanceAt = (field: string): string => wordAt(instancesWord, field
 
 export const [bareWord, stateDatesWord, payloadDatesWord] = ["~", "#", "%"];
 
+/** For a key whose texts are all texts, whatever their fields hold under other keys. */
+export const textsAt = (key: string): string => wordAt("$", key);
+
 export const wordAt = (word: string, field: string): string => word + hashOf([field]);

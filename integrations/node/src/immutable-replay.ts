@@ -53,7 +53,8 @@ export class ImmutableReplay {
   #newInputs(): unknown[] {
     const [payload, ...values] = inForm(this.#recorded, this.#form);
     if (!this.#mixture) return [payload, ...values];
-    const inputs = { payload, before: values as unknown as Branch, collections: values.filter((_, i) => this.#layout.parts[i - 1]?.isCollection) };
+    const names = [restKey, ...this.#layout.parts.map((part) => part.name)];
+    const inputs = { payload, before: values as unknown as Branch, names, collections: values.filter((_, i) => this.#layout.parts[i - 1]?.isCollection) };
     this.#mixture.disguise(inputs);
     freeze(inputs); // or Immer would, and so read every date
     return [inputs.payload, ...values];

@@ -4,7 +4,9 @@ import { ImmutableLog, Log } from "../src/index.js";
 import { immutable, keyed, keys, type Bid, type Lot } from "./due.js";
 import { newRoom, openBug } from "./rig.js";
 
-const bidAt = (ms: number, sum = ms): Bid => ({ at: new Date(ms).toJSON(), sum });
+const kinds: Record<number, Bid["only"]> = { 1: "note", 2: "count", 3: "count" };
+
+const bidAt = (ms: number, sum = ms): Bid => ({ at: new Date(ms).toJSON(), sum, ...(kinds[ms] && { only: kinds[ms] }) });
 
 /** Has each replica take some bids, which end at 1000. The first replica gets a wrong sum for the bid that is named. */
 async function auction(style: string, name: string, checks: boolean, orders: number[][], botched?: number, end = { at: new Date(1000) }) {
@@ -38,6 +40,14 @@ for (const style of ["keyed", "immutable"]) {
     const orders = [[100, 200, 300], [100, 300, 200]];
     assert.equal((await auction(style, "healthy", true, orders)).verdict(), "agree");
     assert.equal((await auction(style, "faulty", true, orders, 200)).verdict(), "refused undecided");
+  });
+
+  test(`${style}: a text stays one, though another key has a Date in a field of that name`, async () => {
+    const orders = [[1, 2, 3], [1, 3, 2]];
+    const healthy = await auction(style, "texts", true, orders);
+    assert.deepEqual([healthy.verdict(), healthy.status("compare"), healthy.status("rebuild", "r0")], ["agree", 0, 0]);
+    // The immutable reducer copies all of the lot, and so does meet the Date.
+    assert.equal((await auction(style, "faulty texts", true, orders, 2)).verdict(), style === "keyed" ? "split misapplied r0 o2:1" : "refused undecided");
   });
 }
 
