@@ -298,6 +298,27 @@ func TestARecorderOfTheLastReleaseNoticesAFailover(t *testing.T) {
 	Equal(t, "whether they share a new one then", after != before && after == asItReads(standby), true)
 }
 
+func TestTheManualStepGivesTheLastReleaseAGenerationAfterACrash(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	generationOf(t, postgres.New(server.Open()))
+	server.Crash()
+	server.Restart()
+	db, rows := server.Open(), 0
+	Must(db.ExecContext(t.Context(), postgres.NewGeneration))
+	Check(db.QueryRowContext(t.Context(), "SELECT count(*) FROM splitpoint_registry").Scan(&rows))
+	Equal(t, "the generations", rows, 1)
+}
+
+func TestOpenBugEachRestoreOfADumpBeginsANewGeneration(t *testing.T) {
+	OpenBug(t, "restored-dump-keeps-the-generation")
+	first := pgtest.Start(t)
+	generationOf(t, postgres.New(first.Open()))
+	second := first.FromADump()
+	before := generationOf(t, postgres.New(second.Open()))
+	Equal(t, "whether the generation is the same", generationOf(t, postgres.New(second.FromADump().Open())) == before, false)
+}
+
 func TestOpenBugBothReleasesNameATableAlikeThatWasOnceRewritten(t *testing.T) {
 	OpenBug(t, "upgrade-leaves-a-silent-registry")
 	db := pgtest.Start(t).Open()

@@ -65,6 +65,15 @@ func (s *Server) Standby() *Server {
 	return standby
 }
 
+// FromADump starts a new server, and restores a pg_dump of this one there.
+func (s *Server) FromADump() *Server {
+	restored := Start(s.t)
+	dump := filepath.Join(restored.dir, "dump")
+	s.run("pg_dump", "--format=custom", "--file", dump, s.URL())
+	s.run("pg_restore", "--dbname", restored.URL(), dump)
+	return restored
+}
+
 // Promote makes a standby a primary.
 func (s *Server) Promote() { expect.Must(s.Open().Exec("SELECT pg_promote()")) }
 
