@@ -184,6 +184,8 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Bounding a page](bounding-a-page.md) | Which faults made a page read a swept room's past, and which still do? |
 | [Requiring a registry](requiring-a-registry.md) | Which fact lets a roll call do without a silent node? |
 | [Where the time goes](where-the-time-goes.md) | How far is the whole day on separate machines from its limits, and what do the machines and the slowest pages wait for? |
+| [The long day](the-long-day.md) | How do rooms get a week's past in a minute, and where does the time go with them? |
+| [Visits by what is new](visits-by-what-is-new.md) | Which of a visit's reads went by a room's past, and what does a late tail keep? |
 | [Collating and jumping](collating-and-jumping.md) | How does a pass cross calm history without decoding it, and what replaced the sieve? |
 | [A week's room, unswept](a-week-unswept.md) | What kept a scan of hundreds of millions of events off its cores, and do its answers equal `--exhaustive`'s? |
 | [Hard rooms](hard-rooms.md) | Why did a rollout, a long partition and large values cost many times their records, and what is left? |

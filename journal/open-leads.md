@@ -90,3 +90,17 @@ None of these was traced.
 - With a retention of 15 to 20 s, `bisect` agreed with only a note once the faulty replica's log had wholly expired, and some splits expired before they were listed. Both happen on 98968dba too.
 - The script of an export that expiry overtakes showed once on a saturated machine, where the file held 101 records and refused as `expired`. It passed three later runs.
 - The generated room `a_fault_in_a_whole_state`, seed 102, is refused needlessly, on 98968dba too.
+
+## From the testers of the long day's changes
+
+The machine was very busy, so times say little.
+
+- **A node logged "short records can't be spelled out" for eleven records, with no damage planted.** That followed a mixed upgrade from b9afdfe7, kills, a drain and late runs. `cat` was right and `verify` clean, but that copy may have counted while it couldn't be read. It didn't repeat in three runs.
+- With 25 s of retention and after faults, `serve` took 32 to 38 s on a healthy room of 1,108 ended logs, and refused it as `expired`. With late runs, two questions took over 40 s, and three recorders' closes timed out.
+- Two planted splits in rooms of hundreds of runs were missing from the last `splits`.
+- With tiny strides between marks, two rooms in 5,600 questions had `healed: null` when swept, and true or false with `--exhaustive`. With no `from`, `splits` sometimes says `healed: true` where `bisect` says `null`, and some listed drifts later lose their keys.
+- `calm.dismiss` lacks the `markUnsure` that `Excuse` has. No miss could be shown.
+- `rebuild` prints a garbled state with no note while the sound peers are silent. With a payload split of three against two, neither side can be rebuilt.
+- A healthy whole-state room was `undecided` after expiry and resyncs with no state. A refusal advises a `--since` past the next snapshot where there is none.
+- A Node reducer's process had answered, and still ran 20 s after its input ended, so `bisect` exited 2. That was once in seven runs of `immutable.test`.
+- The fault simulation asks outside `source.ForQuestion`, so its schedules miss a question's reads ahead. Three families passed with that patched in.
