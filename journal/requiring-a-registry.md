@@ -26,3 +26,7 @@ In the rig, with a node silent, an `agree`, a muster and a whole roll call each 
 ## What it costs
 
 One flag, and a deploy of a new file. Clusters that don't use it keep the wait. Four things still rest on the operator. Each matters only for a server that the last node alone has heard: a credential from before maps listed them, an old copy of `admin.json` to record with, a second database, and a writer of `record` that skips its `open` lines while the database is out of its reach.
+
+## Why it was undone
+
+A model tester got [a false `agree`](bugs/admin-copy-escapes-required-registry.md) from the old copy of `admin.json`, in 12 rooms of 12. Half a second is the lesser bug, so all of it is now [an experiment](../experiments/required-registry), and each roll call beside a silent node waits again. It was a wrong guess that four things which rest on the operator could be left to the manual.

@@ -14,7 +14,7 @@ Each only makes a call sooner, or leaves out one whose answer the question has. 
 | After a flush came a head, and then a read of what it had brought. | The read goes beside the head, for whatever follows the last known records. | 1, in every form |
 | Two hashes: the verdict took a head and the marks after the search, and another head to check the places. | It goes by the search's head, the marks are fetched at the start, and the check goes by the last head. | 2 |
 | A bare page measured its range, and then began to flush. | Where the marks show no incident, the flush is certain, and begins at the first head. | 1 or 2 |
-| Its roll call listed all recorders, and then read the registry. | Where [rows tell of all newcomers](requiring-a-registry.md), the list is taken during the flush. So is the time to decode it, which grows with the fleet. | 1 |
+| Its roll call listed all recorders, and then read the registry. | Where [rows tell of all newcomers](requiring-a-registry.md), the list is taken during the flush. So is the time to decode it, which grows with the fleet. That was undone with its rule. | 1 |
 | A room that a replica had left called the roll for that by itself. This wait voided the early roll call, so the running replicas had a third. | The early call serves both. | Up to 7, beside a silent server |
 | A second reader's flush got its token only once the first one's logs were saved. | A recorder that is summoned echoes at once, with what is still behind, and again when that is saved. | 1 of the recorder's |
 | After a search that had waited 100 ms, the verdict began a glimpse, which is a second verdict, though nothing kept it waiting. | A glimpse needs a wait that is under way. | None, but half the work of such a page |

@@ -23,7 +23,7 @@ import (
 
 func newAdminIssue(app *App) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "issue FILE --role ROLE [--prefix PREFIX] [--expires TIME] [--registry]",
+		Use:   "issue FILE --role ROLE [--prefix PREFIX] [--expires TIME]",
 		Short: "Write a cluster file with a new credential",
 		Long:  "Issue writes a file for --cluster whose credential can be revoked by itself. The credential is named after the file.",
 		Example: `  splitpoint admin issue alice.json --role reader --cluster ./prod/admin.json
@@ -44,7 +44,6 @@ func newAdminIssue(app *App) *cobra.Command {
 		limits.Expires = time.Now().Add(life)
 		return err
 	})
-	cmd.Flags().BoolVar(&limits.Registry, "registry", false, "let a recorder start only with a registry; once all recorders' credentials say so, no roll call waits for a silent node")
 	return adminCommand(app, cmd, func(a *admin, args []string) error {
 		role, err := cluster.ParseRole(*roles...)
 		if err != nil || role == 0 || role&(cluster.RoleNode|cluster.RoleAdmin) != 0 {
@@ -117,11 +116,7 @@ of issue is older than the cluster's list, and is shown only if its file lies be
 			if c.Prefix != "" {
 				prefix = strconv.Quote(string(c.Prefix))
 			}
-			roles := strings.Join(c.Roles, ",")
-			if c.Registry {
-				roles += "+registry"
-			}
-			if err := rows.add(c, render.Name(c.Name), roles, issued, c.ID, expires, prefix); err != nil {
+			if err := rows.add(c, render.Name(c.Name), strings.Join(c.Roles, ","), issued, c.ID, expires, prefix); err != nil {
 				return err
 			}
 		}

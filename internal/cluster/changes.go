@@ -73,9 +73,6 @@ func (c Credential) Grant() string {
 	if c.Prefix != "" {
 		grant += fmt.Sprintf(", for rooms that start with %q", c.Prefix)
 	}
-	if c.Registry {
-		grant += ", with a registry only"
-	}
 	if !c.Expires.IsZero() {
 		grant += ", until " + c.Expires.Format(time.RFC3339)
 	}

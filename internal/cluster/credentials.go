@@ -28,24 +28,6 @@ func (c *Config) Credential() Credential {
 	return Credential{ID: c.ID, Name: c.Name, Roles: c.Role.Names(), Limits: c.Limits}
 }
 
-// RequiresRegistry reports whether all the credentials that can record do. Then no server can be known to one node
-// alone, and not by its rows. It is of no use that all known servers have a registry, since the next may have none.
-func (m *Map) RequiresRegistry() (all bool) {
-	for _, c := range m.Credentials {
-		if role, _ := ParseRole(c.Roles...); role&RoleRecorder != 0 {
-			if all = c.Registry; !all {
-				break
-			}
-		}
-	}
-	return all
-}
-
-// NeedsRegistry reports whether a recorder must have one to use c. An admin's credential, which no map lists, follows the others.
-func (c *Config) NeedsRegistry() bool {
-	return c.Registry || c.Role&RoleAdmin != 0 && c.Map.RequiresRegistry()
-}
-
 // Enrol notes a credential that has just been issued, in a map that isn't in force yet.
 func (m *Map) Enrol(c Credential) error {
 	m.revokeLongExpired()

@@ -21,12 +21,7 @@ const maxPrefixBytes = 128
 type Limits struct {
 	Prefix  Prefix    `json:"prefix,omitempty"`
 	Expires time.Time `json:"expires,omitzero"` // in whole seconds
-	// Registry has a recorder start only with a registry. It takes RegistryLimitLevel: see Map.RequiresRegistry.
-	Registry bool `json:"registry,omitempty"`
 }
-
-// RegistryLimitLevel is the level from which a credential may require a registry.
-const RegistryLimitLevel Level = 4
 
 // Expired reports whether the credential has ended, by this machine's clock.
 func (l Limits) Expired() bool { return !l.Expires.IsZero() && !time.Now().Before(l.Expires) }
@@ -36,10 +31,6 @@ func (l Limits) check(role Role, m *Map) error {
 	switch {
 	case l == Limits{}:
 		return nil
-	case l.Registry && role&RoleRecorder == 0:
-		return errors.New("only a recorder's credential can require a registry")
-	case l.Registry && m.Level < RegistryLimitLevel:
-		return errors.New("a credential can require a registry only after `admin upgrade`")
 	case m.Level == 0:
 		return errors.New("a credential can have a prefix or expire only after `admin upgrade`")
 	case !l.Expires.IsZero() && role != RoleReader:
@@ -55,9 +46,8 @@ func (l Limits) check(role Role, m *Map) error {
 // A certificate lists its limits among its roles, as organizational units. Every release grants nothing to a
 // certificate with a unit that it doesn't know, so one that can't enforce a limit refuses all its calls.
 const (
-	prefixUnit   = "prefix"  // =HEX
-	expiresUnit  = "expires" // =RFC 3339
-	registryUnit = "registry"
+	prefixUnit  = "prefix"  // =HEX
+	expiresUnit = "expires" // =RFC 3339
 )
 
 func unitsOf(role Role, l Limits) []string {
@@ -67,9 +57,6 @@ func unitsOf(role Role, l Limits) []string {
 	}
 	if !l.Expires.IsZero() {
 		units = append(units, expiresUnit+"="+l.Expires.UTC().Format(time.RFC3339))
-	}
-	if l.Registry {
-		units = append(units, registryUnit)
 	}
 	return units
 }
@@ -86,8 +73,6 @@ func parseUnits(units []string) (role Role, l Limits) {
 			l.Prefix = Prefix(prefix)
 		case expiresUnit:
 			l.Expires, err = time.Parse(time.RFC3339, value)
-		case registryUnit:
-			l.Registry = true
 		default:
 			roles = append(roles, unit)
 		}

@@ -46,13 +46,11 @@ func TestLimitsThatCannotBeIssued(t *testing.T) {
 		Limits
 		*Map
 	}{
-		"admin upgrade":         {RoleReader, Limits{Prefix: "a"}, old},
-		"only a recorder's":     {RoleReader, Limits{Registry: true}, admin.Map},
-		"a registry only after": {RoleRecorder, Limits{Registry: true}, old},
-		"only a reader's":       {RoleReader | RoleRecorder, Limits{Expires: time.Now()}, admin.Map},
-		"an operator's":         {RoleReader | RoleOperator, Limits{Prefix: "a"}, admin.Map},
-		"UTF-8":                 {RoleReader, Limits{Prefix: "\xff"}, admin.Map},
-		"at most 128":           {RoleReader, Limits{Prefix: Prefix(strings.Repeat("a", 129))}, admin.Map},
+		"admin upgrade":   {RoleReader, Limits{Prefix: "a"}, old},
+		"only a reader's": {RoleReader | RoleRecorder, Limits{Expires: time.Now()}, admin.Map},
+		"an operator's":   {RoleReader | RoleOperator, Limits{Prefix: "a"}, admin.Map},
+		"UTF-8":           {RoleReader, Limits{Prefix: "\xff"}, admin.Map},
+		"at most 128":     {RoleReader, Limits{Prefix: Prefix(strings.Repeat("a", 129))}, admin.Map},
 	} {
 		if _, err := admin.Authority.IssueLimited("x", c.Role, c.Limits, c.Map); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -87,21 +85,4 @@ func TestEveryFieldThatAnAdminSetsShowsAsAChange(t *testing.T) {
 			t.Errorf("no node would log a change of %s: add it to Map.statements, or here if it follows from the others", field.Name)
 		}
 	}
-}
-
-func TestARegistryIsRequiredOnceAllThatRecordSaySo(t *testing.T) {
-	admin := oneNodesAdmin()
-	m := admin.Map.Next()
-	issue := func(role Role, limits Limits) *Config {
-		config := Must(Parse(Must(admin.Authority.IssueLimited("c", role, limits, admin.Map)).Marshal()))
-		Check(m.Enrol(config.Credential()))
-		return config
-	}
-	issue(RoleReader, Limits{})
-	Equal(t, "with none that records", m.RequiresRegistry(), false)
-	lax := issue(RoleReader|RoleRecorder, Limits{})
-	Equal(t, "by its file", issue(RoleRecorder, Limits{Registry: true}).NeedsRegistry(), true)
-	Equal(t, "beside one that doesn't say so", []bool{m.RequiresRegistry(), admin.WithMap(m).NeedsRegistry()}, []bool{false, false})
-	m.Revoke(lax.ID)
-	Equal(t, "once that is revoked", []bool{m.RequiresRegistry(), admin.WithMap(m).NeedsRegistry()}, []bool{true, true})
 }

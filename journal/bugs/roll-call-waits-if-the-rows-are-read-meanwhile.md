@@ -11,3 +11,5 @@
 **Test.** The same, which then passed 42 runs of 42 under that load.
 
 **Cost.** None.
+
+The rule that this mended was [undone](../requiring-a-registry.md#why-it-was-undone), and the fix and its test with it.

@@ -10,6 +10,6 @@
 
 **What remains.** If that node is cut off from all its peers and from the reader, the rest know no more than of [a server that none has heard](agree-over-unheard-move.md).
 
-**Cost.** Beside a silent node an answer that calls the roll takes up to 600 ms in the rig, and took under 100. It takes that again where [the credentials require a registry](../requiring-a-registry.md). Each batch of new recorders with no registry costs a node one call to each peer.
+**Cost.** Beside a silent node an answer that calls the roll takes up to 600 ms in the rig, and took under 100. Each batch of new recorders with no registry costs a node one call to each peer.
 
 **Tests.** `TestANewServerThatReachedOneNodeIsKnownWithoutThatNode` and `TestANewServerWithNoRegistryThatOnlyASlowNodeKnowsRefuses`.

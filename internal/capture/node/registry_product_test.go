@@ -26,7 +26,6 @@ type product struct {
 	members   []string
 	unclosed  *recorder.Log // that a replica has left behind
 	isCrowded bool
-	strict    *cluster.Config // see requireRegistry
 }
 
 func withProduct(t *testing.T, play func(*product)) {
@@ -36,27 +35,15 @@ func withProduct(t *testing.T, play func(*product)) {
 	})
 }
 
-// requireRegistry gives all later servers one credential that says so, and lists no other.
-func (p *product) requireRegistry() {
-	p.strict = Must(p.admin.Authority.IssueLimited("servers", cluster.RoleRecorder, cluster.Limits{Registry: true}, p.admin.Map))
-	p.editAsAdmin(func(m *cluster.Map) error { return m.Enrol(p.strict.Credential()) })
-}
-
-func (p *product) credential(name string) *cluster.Config {
-	if p.strict != nil {
-		return p.strict
-	}
-	return Must(p.admin.Authority.Issue(name, cluster.RoleRecorder, p.admin.Map))
-}
-
 // host starts a server with the product's registry.
 func (p *product) host(name string) *recorder.Recorder {
 	return p.hostWith(recorder.Options{Name: name, Registry: p.table})
 }
 
 func (p *product) hostWith(options recorder.Options) *recorder.Recorder {
+	config := Must(p.admin.Authority.Issue(options.Name, cluster.RoleRecorder, p.admin.Map))
 	options.Spool, options.TrackCuts = cmp.Or(options.Spool, p.TempDir()), true
-	rec := Must(hook.Open(uplink.Cluster(p.credential(options.Name), p.dialer(options.Name)), options))
+	rec := Must(hook.Open(uplink.Cluster(config, p.dialer(options.Name)), options))
 	p.Cleanup(func() { crash(rec) })
 	time.Sleep(time.Second)
 	return rec
@@ -66,7 +53,8 @@ func (p *product) hostWith(options recorder.Options) *recorder.Recorder {
 func (p *product) crowd() {
 	for i := range 33 {
 		options := recorder.Options{Name: fmt.Sprint("bystander ", i), Registry: p.table, Spool: p.TempDir()}
-		rec := Must(hook.Open(uplink.Cluster(p.credential(options.Name), p.dialer(options.Name)), options))
+		config := Must(p.admin.Authority.Issue(options.Name, cluster.RoleRecorder, p.admin.Map))
+		rec := Must(hook.Open(uplink.Cluster(config, p.dialer(options.Name)), options))
 		p.Cleanup(func() { crash(rec) })
 	}
 	p.isCrowded = true

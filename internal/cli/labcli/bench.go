@@ -101,8 +101,6 @@ type benchSetup struct {
 	launch.Options
 	recorders recorder.Options
 	create    func(context.Context, launch.Options) error // if set, makes the cluster's files
-
-	requiresRegistry bool
 }
 
 func addBenchSetupFlags(cmd *cobra.Command) *benchSetup {
@@ -139,13 +137,7 @@ func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster
 		return err
 	}
 	defer running.Stop()
-	file := running.File
-	if s.requiresRegistry {
-		if file, err = requireRegistry(ctx, options); err != nil {
-			return err
-		}
-	}
-	return withBenchCluster(ctx, file, s.recorders, func(cluster *bench.Cluster) error {
+	return withBenchCluster(ctx, running.File, s.recorders, func(cluster *bench.Cluster) error {
 		cluster.Nodes, cluster.Sweepers = running.Nodes, running.Sweepers
 		return run(cluster)
 	})

@@ -71,7 +71,7 @@ func (s *census) unlistedByARestore(ctx context.Context, since time.Time) error 
 func (c *Client) musterEverywhere(ctx context.Context, reach source.Reach) (owing, error) {
 	request := c.musterRequest(anyRoom, reach)
 	request.Everywhere = true
-	found, enough := c.askMuster(ctx, nil, request)
+	found, enough := c.askMuster(ctx, request)
 	if !enough {
 		return found, cmp.Or(ctx.Err(), source.ErrUnavailable)
 	}

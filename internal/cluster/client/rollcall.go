@@ -18,7 +18,6 @@ import (
 type rollCall struct {
 	roll
 	waiting map[protocol.Session]bool // for their input
-	read    []protocol.Scope          // as in protocol.RollReply
 }
 
 // addReply takes in one node's word. A recorder that has answered it is waited for no more than one that has left.
@@ -26,7 +25,6 @@ func (c *rollCall) addReply(reply protocol.RollReply) {
 	unheard := roll{}
 	unheard.add(reply.Unheard...)
 	c.add(reply.Unheard...)
-	c.read = append(c.read, reply.Read...)
 	for _, session := range reply.Present {
 		if _, excused := unheard[session]; !excused {
 			c.roll[session] = protocol.Enrolled{Session: session, Turn: protocol.Left}
@@ -87,9 +85,6 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 		unheard, news = cluster.Without(unheard, r.node), nil
 		if m.MaySave(unheard) || len(pending) == 0 {
 			continue
-		}
-		if len(call.awaited()) == 0 && c.rowsTellAll(room, append(scopesOf(call.registries()), call.read...)) {
-			break
 		}
 		// The last node or zone may be paused. Or it may be waiting for a recorder that it alone knows, so it is asked for its lists.
 		lingered := time.Now().Add(lingerFor)

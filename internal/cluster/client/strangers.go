@@ -24,19 +24,6 @@ func (c *Client) covering(room string, registries []protocol.Enrolled) []protoco
 	})
 }
 
-// rowsTellAll reports whether the rest of a room's nodes can't know of a run that neither some of them
-// nor the registries on their rolls do, given the scopes of those.
-func (c *Client) rowsTellAll(room string, registries []protocol.Scope) bool {
-	return c.Map().RequiresRegistry() && slices.ContainsFunc(registries, func(s protocol.Scope) bool { return s.Covers(room) })
-}
-
-func scopesOf(entries []protocol.Enrolled) (scopes []protocol.Scope) {
-	for _, e := range entries {
-		scopes = append(scopes, e.About.Scope)
-	}
-	return scopes
-}
-
 func (c *Client) onlySweeps() bool { return c.wire.View().Config().Role.OnlySweeps() }
 
 // ruleOutStrangers ends such a call, given the entries of the registries that the nodes haven't read since.

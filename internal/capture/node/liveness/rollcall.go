@@ -82,9 +82,7 @@ func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated 
 		case !s.enrolled: // it was struck off meanwhile
 			continue
 		case call.answeredBy(s) || s.turn == protocol.Left:
-			if reply.Present = append(reply.Present, id); s.isRegistry() && s.awaited() {
-				reply.Read = append(reply.Read, s.seat.Scope)
-			}
+			reply.Present = append(reply.Present, id)
 			continue
 		case s.turn.Excused(): // another node may have heard it since, so its entry goes along
 			reply.Present = append(reply.Present, id)
