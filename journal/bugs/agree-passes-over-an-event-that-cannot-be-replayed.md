@@ -6,7 +6,7 @@
 
 **Cause.** The pass kept a record that replay found wrong, and forgot one that it couldn't replay. So it did where both sides' replays failed for want of a key, since a fault that both share is no split.
 
-**Fix.** One rule for keys and whole states, which replaced the one for a whole state's first events. An agreement needs each record to be reproduced, if need be with fetched keys, or to be wrong by a replay that lacked nothing, or to have a peer with the same step. Otherwise the room is `undecided`, and the refusal names the record.
+**Fix.** One rule for keys and whole states, which replaced the one for a whole state's first events. An agreement needs each record to be reproduced, if need be with fetched keys, or to be wrong by a replay that lacked nothing, or to have the same step on [every peer](two-faulty-replicas-vouch-for-each-other.md). Otherwise the room is `undecided`, and the refusal names the record.
 
 The pass keeps one span of positions for each replica, which holds all such records (`Tally.Unreplayed`). `agree/unreplayed.go` looks at that span again under the query's own reducer. So the marks grow by a few bytes a log, the answer doesn't depend on what else the span holds, and a room whose replays all succeed reads nothing more. The calm stream and the jumps already leave any record that isn't reproduced to the pass.
 

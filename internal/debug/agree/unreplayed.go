@@ -13,8 +13,8 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// Replay says nothing of a record if the reducer only guesses, or needs a key or a snapshot that no record gives. Only a peer that went
-// from the same values to the same values then speaks for it. With none, it may have gone wrong, and a later write have hidden that
+// Replay says nothing of a record if the reducer only guesses, or needs a key or a snapshot that no record gives. It is then no split only if
+// every peer went from the same values to the same values. Otherwise it may have gone wrong, and a later write have hidden that
 // before the next match. The pass says where such records may lie, and each is looked at again here, under the query's own reducer.
 
 // requireUnreplayedWitnessed refuses for the first such record.
@@ -175,8 +175,10 @@ func (a *Agreement) borrowStart(e *timeline.Entry) (replay.Value, error) {
 	return unsure, nil
 }
 
-// peerThatDiffersOn returns a compared replica that has another record of an event, if none of those is like one.
+// peerThatDiffersOn returns a compared replica that took another step at an event, unless replay judges one that took the same.
+// Otherwise two with the same step may share a fault, and say nothing against a third.
 func (a *Agreement) peerThatDiffersOn(e *timeline.Entry) (peer string, _ error) {
+	var twins []*timeline.Entry
 	for _, end := range a.Extent.Ends {
 		at, err := facts.Locate(end.Life, e.ID, end.Pos+1)
 		if err != nil {
@@ -184,11 +186,19 @@ func (a *Agreement) peerThatDiffersOn(e *timeline.Entry) (peer string, _ error) 
 		} else if at.Pos == 0 || at == (history.Place{Replica: e.Log.Replica, Pos: e.Pos}) || !a.Descends(end.Place(), at) {
 			continue
 		}
-		theirs, err := a.Retained(at)
-		if err != nil || theirs != nil && tookSameStep(e, theirs) {
+		switch theirs, err := a.Retained(at); {
+		case err != nil:
 			return "", err
-		} else if theirs != nil && theirs.Dot == e.Dot {
+		case theirs == nil || theirs.Dot != e.Dot:
+		case tookSameStep(e, theirs):
+			twins = append(twins, theirs)
+		default:
 			peer = at.Replica
+		}
+	}
+	for i := 0; i < len(twins) && peer != ""; i++ {
+		if known, err := a.replayJudges(twins[i]); known || err != nil {
+			return "", err
 		}
 	}
 	return peer, nil

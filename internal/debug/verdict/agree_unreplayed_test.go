@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -99,6 +100,33 @@ func TestAKeyedEventThatNothingCanVouchForGetsNoAgreement(t *testing.T) {
 				Equal(t, "swept by that reducer", gist(ask(t, src, q)), c.want)
 			}
 		})
+	}
+}
+
+func TestTwoRecordsWithOneFaultDoNotVouchForEachOther(t *testing.T) {
+	for done, want := range map[string]string{"k=5": "undecided", "k<2": "agree"} {
+		for _, goesBack := range []bool{false, true} {
+			p, a, b := newPlay()
+			faulty := []*actor{b}
+			if !goesBack {
+				faulty = append(faulty, p.cast("c"))
+			}
+			run(1, "k=1", a, faulty...)
+			concurrent, doubted := a.make("k<9"), (&actor{play: p, name: "u", state: map[string][]byte{}, cut: map[string]uint64{}}).make("k<2")
+			if goesBack {
+				b.log("check", "state")
+				before, pos := actor{name: b.name, state: maps.Clone(b.state), cut: maps.Clone(b.cut), heads: slices.Clone(b.heads)}, len(b.records)
+				b.botch(doubted, done)
+				b.loads(before, pos)
+			}
+			for _, each := range faulty {
+				each.botch(doubted, done)
+				each.apply(concurrent)
+			}
+			a.apply(doubted)
+			run(3, "n+1", a, faulty...)
+			p.want(t, want, verdict.Query{Reducer: guessing{}})
+		}
 	}
 }
 
