@@ -397,3 +397,22 @@ func TestARebuildHoldsItsPayloadsAgainstTheOtherLogs(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaDoesNotSecondItsOwnPayloadInARebuild(t *testing.T) {
+	garbled := strings.Replace(adds("u:2", 1, 8), `"n":1`, `"n":7`, 1)
+	opens := func(replica string, rest ...string) string {
+		return counted(replica, append([]string{states("restore", 0, 0, ""), adds("u:1", 0, 1), states("check", 1, 1, "")}, rest...)...)
+	}
+	loads := func(replica string) string {
+		return strings.Replace(states("restore", 1, 1, ""), `{"cut"`, fmt.Sprintf(`{"from":{"replica":%q,"pos":3},"cut"`, replica), 1)
+	}
+	sound := adds("u:2", 1, 2)
+	for name, room := range map[string]string{
+		"under its former name":         opens("a", garbled) + counted("b", loads("a"), garbled) + opens("c", sound),
+		"against a record that it left": opens("a") + opens("b", sound, loads("b"), garbled),
+	} {
+		if got := rebuilt(t, roomOf(room), "b", kv.Reducer{}); !strings.Contains(got, "has another payload for it, at position 4") {
+			t.Errorf("%s: got %s, want a refusal", name, got)
+		}
+	}
+}

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // A replica may have decoded a payload wrongly, and no replay can tell. So the path's payloads are held against the other logs'.
@@ -24,7 +27,9 @@ type rivals map[history.Dot][]history.Place
 type hearing struct {
 	origins  *history.Origins
 	payloads map[history.Dot]*[payloadsInARow]uint64 // their hashes, by the first event of a row
-	seconded *history.Cut                            // the events for which another log has the same
+	seconded *history.Cut                            // the events for which another replica has the same
+	names    map[*timeline.Log]*timeline.Log         // see namesOf
+	given    map[*timeline.Log]*history.Cut          // the path's events, by the first name of the replica that gave them
 	heard    map[*timeline.Log]*history.Cut          // each log has one voice, also if it has gone back
 	rivals   rivals
 }
@@ -36,6 +41,39 @@ func rowOf(dot history.Dot) history.Dot {
 }
 
 func hashOfPayload(e *timeline.Entry) uint64 { return xxh3.Hash(e.Payload) | 1 }
+
+// namesOf maps to one log all that may be of one replica. A log that has loaded the snapshot of one that no longer runs may be its new name.
+func namesOf(forest *lineage.Forest) map[*timeline.Log]*timeline.Log {
+	names := map[*timeline.Log]*timeline.Log{}
+	var first func(*timeline.Log) *timeline.Log
+	first = func(l *timeline.Log) *timeline.Log {
+		if former := names[l]; former != nil && former != l {
+			names[l] = first(former)
+			return names[l]
+		}
+		return l
+	}
+	for _, life := range forest.Lives {
+		if life.Source == nil || life.Source.Log.Tail == source.Live {
+			continue
+		} else if onlyBeginsAlike := life.Inferred && life.From == life.Source.Begins; !onlyBeginsAlike {
+			later, former := first(life.Log), first(life.Source.Log)
+			names[later] = former
+		}
+	}
+	for _, l := range forest.Room.Logs {
+		names[l] = first(l)
+	}
+	return names
+}
+
+// givenBy returns the events that a log's replica has given the path, under any name.
+func (h *hearing) givenBy(l *timeline.Log) *history.Cut {
+	if h.given[h.names[l]] == nil {
+		h.given[h.names[l]] = history.NewCut(h.origins)
+	}
+	return h.given[h.names[l]]
+}
 
 // isNew reports whether a record is its log's first of an event, and notes it.
 func (h *hearing) isNew(e *timeline.Entry) bool {
@@ -53,6 +91,7 @@ func (h *hearing) takeFromPath(e *timeline.Entry) {
 	if !h.isNew(e) {
 		return
 	}
+	h.givenBy(e.Log).Add(e.Dot)
 	row := h.payloads[rowOf(e.Dot)]
 	if row == nil {
 		row = new([payloadsInARow]uint64)
@@ -62,12 +101,16 @@ func (h *hearing) takeFromPath(e *timeline.Entry) {
 }
 
 func (h *hearing) takeOther(e *timeline.Entry) {
+	isItsLog := func(at history.Place) bool { return at.Replica == e.Log.Replica }
 	switch row := h.payloads[rowOf(e.Dot)]; {
-	case row == nil || row[e.Dot.Seq%payloadsInARow] == 0 || !h.isNew(e):
-	case row[e.Dot.Seq%payloadsInARow] == hashOfPayload(e):
+	case row == nil || row[e.Dot.Seq%payloadsInARow] == 0 || !hasOwnPayload(e):
+	case row[e.Dot.Seq%payloadsInARow] != hashOfPayload(e):
+		h.isNew(e) // it seconds nothing now
+		if !slices.ContainsFunc(h.rivals[e.Dot], isItsLog) {
+			h.rivals[e.Dot] = append(h.rivals[e.Dot], history.Place{Replica: e.Log.Replica, Pos: e.Pos})
+		}
+	case h.isNew(e) && !h.givenBy(e.Log).Has(e.Dot):
 		h.seconded.Add(e.Dot)
-	default:
-		h.rivals[e.Dot] = append(h.rivals[e.Dot], history.Place{Replica: e.Log.Replica, Pos: e.Pos})
 	}
 }
 
@@ -78,7 +121,10 @@ func (p *path) findRivals() (rivals, error) {
 		return nil, err
 	}
 	origins, onPath := start.Cut.Origins(), map[*timeline.Log]history.Positions{}
-	h := hearing{origins, map[history.Dot]*[payloadsInARow]uint64{}, history.NewCut(origins), map[*timeline.Log]*history.Cut{}, rivals{}}
+	h := hearing{
+		origins: origins, payloads: map[history.Dot]*[payloadsInARow]uint64{}, seconded: history.NewCut(origins), names: namesOf(p.forest),
+		given: map[*timeline.Log]*history.Cut{}, heard: map[*timeline.Log]*history.Cut{}, rivals: rivals{},
+	}
 	for e, err := range p.records() {
 		if err != nil {
 			return nil, err
