@@ -106,7 +106,9 @@ func compareSightings(x, y *judge.Split) int {
 	if order := cmp.Or(judge.ComparePlaces(x.Shown(), y.Shown()), rank(x)-rank(y), x.Compare(y)); order != 0 {
 		return order
 	}
-	return slices.CompareFunc(places(x), places(y), judge.ComparePlaces)
+	// Two pairs may see a split at the same records, and only one know how long the sides were equal.
+	since := func(s *judge.Split) history.Pos { return s.Since[0] + s.Since[1] }
+	return cmp.Or(slices.CompareFunc(places(x), places(y), judge.ComparePlaces), cmp.Compare(since(y), since(x)))
 }
 
 // RestsOnExpired reports whether every sighting of a split rests on a record that has. If one doesn't, it takes that.

@@ -2,7 +2,10 @@ package verdict
 
 import (
 	"context"
+	"slices"
 
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -23,4 +26,23 @@ func DecideWithNoFindings(ctx context.Context, src source.Source, q Query) error
 	}
 	_, err = in.newDraft(found).claim()
 	return err
+}
+
+// SplitsInEitherOrder returns the splits that stand for a room's findings, and those if its incidents had closed in reverse.
+func SplitsInEitherOrder(ctx context.Context, src source.Source, q Query) (splits [2][]judge.Split, _ error) {
+	in := newInquiry(ctx, src, q)
+	if _, err := in.judgeOnceFlushed(); err != nil && !ruling.IsDoubt(err) {
+		return splits, err
+	}
+	found, err := in.find()
+	for order := 0; order < 2 && err == nil; order++ {
+		for _, each := range found.All {
+			splits[order] = append(splits[order], *each.Split)
+		}
+		passed := found.PassResult
+		passed.Closed = slices.Clone(passed.Closed)
+		slices.Reverse(passed.Closed)
+		found, err = in.analyze(passed)
+	}
+	return splits, err
 }
