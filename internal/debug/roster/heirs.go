@@ -73,7 +73,7 @@ func (r *Roster) isLoose(e End) bool {
 func (r *Roster) mayOpenWith(heir *lineage.Life, e End) bool {
 	if !heir.Needed || heir.Base != 1 || heir.Guessed {
 		return false
-	} else if heir.Size <= e.Life.Size { // two idle copies of one snapshot can't each have moved to the other
+	} else if heir.Size <= e.Life.Size && heir.Reach <= e.Life.Reach { // two idle copies of one snapshot can't each have moved to the other
 		return false
 	}
 	return r.x.Room.MayShareOwnHash(e.Place(), heir.Begins)

@@ -79,3 +79,21 @@ func TestASplitThatHealedAfterAMoveDoesNotLastByALaterOne(t *testing.T) {
 		}
 	}
 }
+
+// The first copy applies nothing, so it may have stayed, or have moved on to the second.
+func TestAnIdleCopyThatMayHaveMovedDoesNotShowThatASplitLasts(t *testing.T) {
+	p, a, b := newPlay()
+	run(1, "n+1", a, b)
+	fault := a.make("k=2")
+	fault.payload = "k=3"
+	b.apply(fault)
+	run(1, "n+1", a, b)
+	for _, name := range []string{"b1", "b2"} {
+		b.log("check", "state")
+		heir := p.cast(name)
+		delete(heir.loads(*b, len(b.records)), "from")
+		b = heir
+	}
+	run(2, "k=6", a, b)
+	p.want(t, "content a:1 [k] healing unknown")
+}
