@@ -200,11 +200,8 @@ func (r *lister) doubtListing(found *finding.Finding) (*ruling.Doubt, error) {
 	return r.Gate.DoubtLater(found, r.outlastsAllBefore)
 }
 
-// outlastsAllBefore reports whether a split lasts though all before it have healed, so that a verdict names it too.
+// outlastsAllBefore reports whether a split may last though all before it have healed, so that a verdict names it too.
 func (r *lister) outlastsAllBefore(found *finding.Finding) (bool, error) {
-	if r.Healer.Healing(found) != report.Unhealed {
-		return false, nil
-	}
 	open, err := r.firstOpen()
 	return open == found, err
 }

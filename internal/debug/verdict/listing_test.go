@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -345,5 +346,56 @@ func TestASkipOrDuplicateAtAnExpectedPathLasts(t *testing.T) {
 		split := sweep(t, s).Splits[0]
 		Equal(t, "the kind", split.Kind, kind)
 		Equal(t, "its healing", split.Healed, report.Unhealed)
+	}
+}
+
+func TestASpoiltLoadAfterAHealedDriftIsListedAsItIsNamed(t *testing.T) {
+	p, a, b := newPlay()
+	c, d := p.cast("c"), p.cast("d")
+	for _, each := range []*actor{a, b, c} {
+		each.log("restore", "state")
+	}
+	run(1, "x+1", a, b, c)
+	c.secretly("y=9")
+	run(1, "y+1", a, b, c)
+	a.log("check", "state")
+	c.loads(*a, len(a.records))
+	run(2, "x+1", a, b, c)
+	a.log("check", "state")
+	spoilt := a.frozen()
+	spoilt.secretly("stray=5")
+	delete(d.loads(spoilt, 0), "from")
+	run(3, "x+1", a, c, d)
+	named := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Lasting
+	Equal(t, "the keys of the split that is named as lasting", named.Keys, []string{"stray"})
+	var listed []string
+	for _, split := range p.sweep(t, p.capture()).Splits {
+		listed = append(listed, split.Keys...)
+	}
+	Equal(t, "the keys of those that are listed", listed, []string{"y", "stray"})
+}
+
+func TestOpenBugASecondFaultOnItsKeyLeavesALastingDriftListed(t *testing.T) {
+	OpenBug(t, "second-fault-on-its-key-unlists-a-lasting-drift")
+	for _, earlier := range []string{"y+1", "y+5"} { // the second is a fault
+		p, a, b := newPlay()
+		c := p.cast("c")
+		for _, each := range []*actor{a, b, c} {
+			each.log("restore", "state")
+		}
+		run(1, "x+1", a, b, c)
+		first := b.make("y+1")
+		a.apply(first)
+		c.botch(first, earlier)
+		a.secretly("x=500")
+		a.log("check", "state")
+		run(1, "z+1", a, b, c)
+		second := b.make("x+1")
+		c.apply(second)
+		a.botch(second, "x+5")
+		run(1, "x+1", a, b, c)
+		run(1, "z+1", a, b, c)
+		isTheDrift := func(c *report.Culprit) bool { return c.Kind == report.Drift && c.Healed == report.Unhealed }
+		Equal(t, "the drift is listed after "+earlier, slices.ContainsFunc(p.sweep(t, p.capture()).Splits, isTheDrift), true)
 	}
 }
