@@ -7,10 +7,7 @@
 - [If every copy of a short record is lost, later ones go with it (open)](a-lost-short-record-takes-later-ones.md)
 - [After an outage of all nodes, new records wait over 10 s behind the backlog](acks-lag-after-an-outage.md)
 - [`bisect` agreed after a replica had moved to a server that was cut off](agree-over-unheard-move.md)
-- [`agree` passes over an event that can't be replayed (open in part)](agree-passes-over-an-event-that-cannot-be-replayed.md)
 - [A room that has not been swept takes a full scan](an-unswept-room-takes-a-full-scan.md)
-- [A backlog outlasts full disks by six retentions (open)](backlog-outlasts-full-disks.md)
-- [A busy room that is shed can't be asked about (open)](busy-room-that-is-shed-cannot-be-asked-about.md)
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
 - [A faulty replica closed its log and expired, and the room then agreed](closed-faulty-replica-expires-into-agree.md)
@@ -21,9 +18,9 @@
 - [`expect` leaves no line in the access log (open)](expect-leaves-no-line-in-the-access-log.md)
 - [`expect` takes a listed path, and matches nothing (open)](expect-takes-a-listed-path-and-matches-nothing.md)
 - [Expired records that went with no floor are refused as `chain` (open)](expired-records-with-no-floor-read-as-chain.md)
-- [A repeat of an expired record is passed in silence, if later ones are the same (open)](expired-repeat-is-passed-in-silence.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
-- [A fetched `Date` is replayed as text (open)](fetched-date-is-replayed-as-text.md)
+- [A failover to a standby whose table was still logged kept the generation (open in part)](failover-to-a-still-logged-standby-keeps-the-generation.md)
+- [A fetched `Date` was replayed as text (open in part)](fetched-date-is-replayed-as-text.md)
 - [A full spool fails every registered load (open)](full-spool-fails-every-registered-load.md)
 - [A gap after `--until` may hide a rollback into the range](gap-after-until-may-hide-a-rollback.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
@@ -35,30 +32,29 @@
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
 - [`--mask-values` shows users' names that are a map's keys (open)](masking-shows-names-that-are-a-maps-keys.md)
-- [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
 - [After a new generation, `seal` fails for a dead server with advice that can't work](new-generation-strands-a-dead-server.md)
 - [A node that restarts in an overload doesn't vote for minutes (open)](node-that-restarts-in-an-overload-never-votes.md)
 - [Nodes can't be added in an overload (open)](nodes-cannot-be-added-in-an-overload.md)
-- [An old recorder vouches for a lost generation (open)](old-recorder-vouches-for-a-lost-generation.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
 - [A suspect that pages is listed only as expected (open)](paged-suspect-is-listed-only-as-expected.md)
 - [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
-- [`rebuild` keeps a garbled payload (open)](rebuild-keeps-a-garbled-payload.md)
 - [A recorder keeps a table of keys for every open log (open)](recorder-keeps-a-map-of-keys-for-every-open-log.md)
 - [A reducer that changes and keeps its name inherits the marks](reducer-that-keeps-its-name-inherits-the-marks.md)
 - [A stopped run turns off Immer's freezing in the host (open in part)](redux-broken-off-replay-turns-off-immers-freezing.md)
 - [Beside a `null` member, an event that uses a `Date` left a gap (open for classes)](redux-null-member-beside-a-date-leaves-a-gap.md)
 - [A registered server that has loaded no room yet bears on all rooms](registered-server-with-no-room-yet-refuses-all.md)
-- [A registry on files that are put back keeps its generation (open)](registry-on-files-that-are-put-back-keeps-its-generation.md)
+- [A registry on files that were put back kept its generation (open in part)](registry-on-files-that-are-put-back-keeps-its-generation.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
+- [A registry that is restored from a dump can keep its generation (open in part)](restored-dump-keeps-the-generation.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
 - [A rollback that misleads two witnesses passes for a restart (open)](rollback-that-misleads-two-witnesses.md)
 - [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
-- [A late run that begins inside a gap is dropped (open)](run-that-begins-inside-a-gap-is-dropped.md)
+- [A second fault on its key takes a lasting drift off the list](second-fault-on-its-key-unlists-a-lasting-drift.md)
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
+- [Some odd splits still make a page read far back](some-odd-splits-take-a-full-pass.md)
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
 - [A node that was stopped keeps its records past the retention (open)](stopped-node-keeps-records-past-retention.md)
@@ -121,11 +117,13 @@
 - [A zone that is down delays openings, and refuses queries](a-zone-that-is-down-delays-openings-and-queries.md)
 - [An added node was taken for silent at once](added-node-is-taken-for-silent-at-once.md)
 - [An added zone made a gap of one zone's loss](added-zone-makes-one-zones-loss-a-gap.md)
+- [A server on an old copy of `admin.json` escapes a required registry](admin-copy-escapes-required-registry.md)
 - [`bisect` agreed over a drift, though the recorder could read the state](agree-asks-no-check-of-a-host-that-can-give-one.md)
 - [`agree` over a cut-off move with no close](agree-over-a-cut-off-move-with-no-close.md)
 - [Agree though peers hold the replicas later events](agree-though-peers-hold-the-replicas-later-events.md)
 - [`bisect` agreed on a closed room that was loaded again on paused servers](agree-when-no-replica-is-behind-after-a-move-to-a-cut-off-server.md)
 - [After a crash, a later alert's command was refused](alert-after-a-crash-is-refused.md)
+- [A backlog outlasted full disks for good](backlog-outlasts-full-disks.md)
 - [`bisect` agreed over a split that waited in a host's queue](bisect-agrees-while-catch-up-says-the-queue-is-behind.md)
 - [A clean move behind a backlog was refused as `chain`](clean-handover-behind-a-backlog-breaks-the-chain.md)
 - [A clock that was set right between a crash and the restart misplaced a run](clock-set-right-between-restarts-misorders-runs.md)
@@ -307,6 +305,7 @@
 - [A reload hid a seal from the readers](reload-hides-a-seal-from-the-readers.md)
 - [After `remove --lost`, a live recorder vouched for logs that had lost their tails](remove-lost-lets-bisect-agree-over-lost-records.md)
 - [Renewed records expire with another run's copy](renewed-records-expire-with-a-fillers-copy.md)
+- [Repair compared every ended run, in every round](repair-compares-every-ended-run.md)
 - [A repeat is acknowledged, and expires by its first arrival](repeat-expires-by-its-first-arrival.md)
 - [A repeat kept expired payloads on disk](repeat-keeps-expired-payloads-on-disk.md)
 - [The test of repeats failed in 2 runs of 40](repeat-test-depended-on-who-compares.md)
@@ -368,6 +367,7 @@
 - [A `--since` after a seal was refused once the log went on](since-after-a-seal-is-refused.md)
 - [A `--since` from before an outage passed over a sealed tail](since-before-the-outage-skips-a-sealed-tail.md)
 - [`--since` passed over an unheard run before an older snapshot](since-skips-an-unheard-run-before-an-older-snapshot.md)
+- [`--since` a time took a head for each ended log](since-takes-a-head-for-each-ended-log.md)
 - [Slow disks kept a drain from ending](slow-disks-keep-a-drain-from-ending.md)
 - [Files that were imported over 10 s apart were refused](slow-import-refuses-whole-rooms.md)
 - [Two spares acknowledged a tail whose place had expired](spares-acknowledge-a-tail-that-has-expired.md)
@@ -416,6 +416,9 @@
 - [Adding nodes freed no space on full ones](added-nodes-free-no-space-on-full-ones.md)
 - [Later blocks went into a file that had been deleted](deleted-block-file-swallows-later-records.md)
 - [A disk out of inodes made the node reopen its store for ever](disk-out-of-inodes-makes-the-node-reopen-for-ever.md)
+- [Each poll of a small fleet looked back over its logs](each-poll-of-a-small-fleet-looks-back.md)
+- [Each save of a room wrote every log that it ever had](each-save-writes-every-ended-log.md)
+- [Logs that had ended put every block out of step](ended-logs-put-every-block-out-of-step.md)
 - [An erased room stayed in the write-ahead log's spare files](erased-room-stays-in-spare-log-files.md)
 - [Expiry falls behind a short retention](expiry-falls-behind-a-short-retention.md)
 - [A failed deletion hid a file from expiry and erasure](failed-unlink-hides-a-file-from-expiry-and-erase.md)
@@ -569,9 +572,11 @@
 - [`rebuild` applied a redelivery from before the capture](rebuild-applies-a-redelivery-from-before-the-capture.md)
 - [`rebuild` began at a changed load with no source, past recorded damage](rebuild-begins-at-a-changed-load.md)
 - [`rebuild` claimed an event that its lineage had skipped](rebuild-claims-a-skipped-event.md)
+- [`rebuild` counts a replica and its new name as two, and prints a garbled state](rebuild-counts-one-replica-twice.md)
 - [In a Redux room with a `Date`, `rebuild` dropped the keys that the fix creates](rebuild-drops-a-key-that-a-guess-creates.md)
 - [`rebuild` dropped a whole state's migration with no note](rebuild-drops-a-migration-with-no-note.md)
 - [`rebuild` kept a drift, if the log opened with a hash](rebuild-keeps-a-drift-after-a-hash.md)
+- [`rebuild` kept a garbled payload](rebuild-keeps-a-garbled-payload.md)
 - [`rebuild` kept a Yjs drift or a spoilt load that came before the first event](rebuild-keeps-a-whole-states-early-drift.md)
 - [`rebuild` of a bounded export kept the damage](rebuild-of-a-bounded-export-keeps-the-damage.md)
 - [`rebuild` went past a throw in a whole state](rebuild-passes-over-a-throw-in-a-whole-state.md)
@@ -741,6 +746,12 @@
 - [`rooms` called a room whole after a restore of all nodes](rooms-calls-a-restored-room-whole.md)
 - [`verify ROOM` called records missing that expired while it read](verify-calls-expiring-records-missing.md)
 
+## Fixed, tested in `internal/debug/calm`
+
+- [An excused log hid a later split of order](excused-log-hides-a-later-order.md)
+- [A replica that was behind an ended log wasn't listed](replica-behind-an-ended-log-is-not-listed.md)
+- [A room past 1,024 logs never streamed again](room-past-1024-logs-never-streams.md)
+
 ## Fixed, tested in `internal/debug/casefile`
 
 - [A killed sweeper left cases that outlived an erasure](a-killed-sweeper-leaves-temporary-cases.md)
@@ -799,6 +810,7 @@
 
 ## Fixed, tested in `internal/debug/marks`
 
+- [Each visit wrote every log of the past, and wrote up every old split](each-visit-writes-every-log-and-every-old-split.md)
 - [Marks made by the old rules outlived the upgrade](marks-of-the-old-rules-outlive-the-upgrade.md)
 - [An earlier release's marks kept answers that the next had mended](old-sweepers-marks-keep-the-old-answer.md)
 
@@ -820,6 +832,10 @@
 - [`state` failed after an ignored repeat of a whole state](state-fails-after-an-ignored-repeat-of-a-whole-state.md)
 - [A sum over an object's fields got a healthy replica blamed](sum-of-fields-still-blames-a-healthy-replica.md)
 - [A wrong reducer cost eight times the calls](wrong-reducer-costs-eight-times-the-calls.md)
+
+## Fixed, tested in `internal/debug/rulebook`
+
+- [After a restore, sweepers kept an expectation that nobody could list or withdraw](sweeper-keeps-an-expectation-that-a-restore-lost.md)
 
 ## Fixed, tested in `internal/debug/scope`
 
@@ -855,6 +871,7 @@
 - [An alert's command stopped proving its drift](alerts-command-fails-once-an-event-finds-the-drifts-key.md)
 - [Alerts lapsed in a long outage of most nodes](alerts-lapse-in-a-long-outage.md)
 - [An alert's group listed nothing once a drift's key showed](an-alerts-group-lists-nothing-once-a-drifts-key-shows.md)
+- [Backlogs and proofs held up other rooms' alarms](backlogs-and-proofs-hold-up-alarms.md)
 - [A large post was retried whole after a 400](big-group-is-never-posted-after-a-400.md)
 - [A minute of 403 shattered one page into dozens](brief-4xx-shatters-one-page-into-many.md)
 - [A room that has just grown busy can wait four more seconds for its sweep](busy-room-is-taken-for-quiet.md)
@@ -904,7 +921,6 @@
 - [After a sweeper's restart and then the nodes', `splits` listed nothing](splits-is-empty-after-a-sweepers-and-the-nodes-restart.md)
 - [After a sweeper's pause, the entries of a stand-in that has left stay listed](stale-entries-if-the-stand-in-has-left.md)
 - [A stopped tenant's sweeper's report stayed listed](stopped-tenants-report-stays-listed.md)
-- [After a restore, sweepers kept an expectation that nobody could list or withdraw](sweeper-keeps-an-expectation-that-a-restore-lost.md)
 - [A mistake in a webhook template passes the start, and then no split is ever posted](template-mistake-stops-every-post.md)
 - [A tenant's broken sweeper took splits off the list](tenants-broken-sweeper-takes-splits-off-the-list.md)
 - [A tenant's sweeper swallowed on-call's pages](tenants-sweeper-swallows-the-other-webhooks-pages.md)
@@ -928,6 +944,8 @@
 - [A sound snapshot from the same position convicted a loader](a-sound-twin-convicts-a-loader.md)
 - [A third replica's gap kept an arrived skip unsettled](a-third-replicas-gap-keeps-an-arrived-skip-unsettled.md)
 - [A resync from the drifted replica brought agreement](agree-after-a-resync-from-the-drifted-replica.md)
+- [`agree` passed over an event that can't be replayed](agree-passes-over-an-event-that-cannot-be-replayed.md)
+- [An answer depends on the order in which incidents closed](answer-depends-on-the-order-of-incidents.md)
 - [A skip whose event had arrived stayed listed for 90 days](arrived-parent-stays-listed-for-90-days.md)
 - [With a lossy load, the writer is blamed](automerge-lossy-load-blames-the-writer.md)
 - [A second replica's bad opening snapshot makes each query replay the first one's log](bad-first-snapshot-replays-the-whole-lone-log.md)
@@ -967,6 +985,7 @@
 - [A dropped event is refused as `reducer`](dropped-event-refused-as-reducer.md)
 - [A duplicate gets `agree` if the peer is behind](duplicate-agrees-when-peer-is-behind.md)
 - [An empty joiner split a healthy stored room](empty-joiner-splits-a-healthy-stored-room.md)
+- [A room's ended logs cost their square](ended-logs-cost-their-square.md)
 - [Equal checks didn't settle an unproved split](equal-checks-dont-settle-an-unproved-split.md)
 - [Logs that open with equal hashes are said to have differed there](equal-opening-hashes-are-said-to-differ.md)
 - [Equal replicas aren't healed after a resync from a hash-only check](equal-replicas-not-healed-after-hash-only-check.md)
@@ -985,6 +1004,7 @@
 - [A room that is loaded and unloaded a few hundred times takes `bisect` minutes](few-hundred-unloads-take-bisect-and-sweeper-minutes.md)
 - [One server's gaps swamp the sweeper](gaps-swamp-the-sweeper.md)
 - [A harmless payload is blamed for what two builds do](harmless-payload-blamed-for-two-builds.md)
+- [A dispute that healed after a move is said to last, and hides the split that does](healed-dispute-lasts-after-a-move.md)
 - [Healthy late logs with own hashes were refused](healthy-late-logs-with-own-hashes-are-refused.md)
 - [Healthy logs begun with a write in flight are refused](healthy-logs-begun-with-a-write-in-flight-are-refused.md)
 - [A healthy move kept a content split unhealed](healthy-move-keeps-a-content-split-unhealed.md)
@@ -1111,6 +1131,7 @@
 - [A seal with a parent in flight gets every later range refused](sealed-hole-refuses-every-later-range.md)
 - [A drifted source's second check convicted its loader](second-check-of-a-drifted-source-convicts-its-loader.md)
 - [A second fault of a whole state is refused as `reducer`](second-fault-of-a-whole-state-is-refused-as-reducer.md)
+- [Two loads in a row with no `from` get an overwritten split `healed: false`](second-reload-with-no-from-keeps-a-split-unhealed.md)
 - [A second repeater hid a duplicate](second-repeater-hides-a-duplicate.md)
 - [A recorder's pause hid the next skip for a minute](short-pause-of-a-recorder-hides-the-next-skip-for-a-minute.md)
 - [`--since` named a skip from before the range, or refused over a key that had healed](since-names-an-earlier-skip-or-refuses-a-healed-key.md)
@@ -1126,6 +1147,7 @@
 - [A split in a room that was loaded 300 times isn't posted for minutes](split-in-a-much-loaded-room-is-not-posted-for-minutes.md)
 - [`splits` calls a lasting split healed after a gap and a restore](splits-calls-lasting-split-healed.md)
 - [`splits` drops a split that still lasts once its culprit expires, and the room is then in no list](splits-forgets-a-lasting-split-once-it-expires.md)
+- [After a healed drift, a joiner's spoilt load gets no row](spoilt-load-after-a-healed-drift-gets-no-row.md)
 - [A refusal suggested "only the replicas that are whole", which was refused too](step-to-the-whole-replicas-is-refused.md)
 - [A stored room agreed over checks that differ](stored-room-agrees-over-checks-that-differ.md)
 - [A stored start passes for a skip or a drift](stored-start-passes-for-a-skip-or-a-drift.md)
@@ -1140,6 +1162,7 @@
 - [A third lasting split amid a burst of healed ones is never listed or posted](third-lasting-split-in-a-burst-is-never-posted.md)
 - [A throw hid an order split](throw-hides-an-order-split.md)
 - [Two steps of a clock turn a late parent into a skip](two-clock-steps-turn-a-late-parent-into-a-skip.md)
+- [Two records with one fault vouch for each other, and a split room agrees](two-faulty-replicas-vouch-for-each-other.md)
 - [Two like drifts of three agreed in a busy room](two-like-drifts-agree-in-a-busy-room.md)
 - [Two lost keys passed for one change](two-lost-keys-pass-for-one-change.md)
 - [Two idle moves kept a split unhealed](two-moves-in-a-quiet-room-keep-a-split-unhealed.md)
@@ -1181,6 +1204,13 @@
 - [After a stale Yjs snapshot, a healthy event is named as `disputed`](yjs-stale-snapshot-blames-a-healthy-event.md)
 - [Two servers that each write a `Date` at once get the right reducer refused](yjs-two-concurrent-dates-blame-the-reducer.md)
 
+## Fixed, tested in `internal/debug/visit`
+
+- [A late run in the middle of a visit cost all its marks](a-late-run-during-a-visit-costs-all-its-marks.md)
+- [A late tail cost the room's whole past](a-late-tail-costs-the-rooms-whole-past.md)
+- [Followed records gave the sweeper's clock false times](followed-records-give-the-clock-false-times.md)
+- [A visit in doubt skipped its newest records, and called the room clear](visit-in-doubt-skips-its-newest-records.md)
+
 ## Fixed, tested in `internal/format/block`
 
 - [A room with hundreds of replicas took a sweeper past its memory](room-with-hundreds-of-replicas-takes-a-sweeper-past-its-memory.md)
@@ -1197,19 +1227,27 @@
 
 ## Fixed, tested in `internal/lab/bench`
 
+- [After a restart of all nodes, the last one to answer was taken for down](last-node-to-answer-is-taken-for-down.md)
 - [A recorder that is killed after a page has the page refused, if it is about a skip](later-kill-refuses-a-page-over-a-skip.md)
 
 ## Fixed, tested in `internal/lab/faultsim`
 
+- [A repeat of an expired record was passed in silence, if later ones were the same](expired-repeat-is-passed-in-silence.md)
 - [After two kills a log passed for up to date without the second recorder's run](heir-vouches-over-the-next-dead-recorders-run.md)
 - [A run that arrived during a query crashed it](late-run-during-a-query-crashes-bisect.md)
 - [A later split was named past a newcomer's wrong snapshot](later-split-is-named-past-a-newcomers-wrong-snapshot.md)
+- [A late run that began inside a gap was dropped](run-that-begins-inside-a-gap-is-dropped.md)
 - [A seal refuses a log that has come whole](seal-refuses-a-log-that-came-whole.md)
 - [The cluster was called whole before records that could be read again were copied](whole-before-mended-records-are-copied.md)
 
 ## Fixed, tested in `internal/lab/install`
 
 - [The nodes' Secret outgrew Kubernetes](nodes-secret-outgrows-kubernetes.md)
+
+## Fixed, tested in `internal/lab/pagecost`
+
+- [A page for a drift read the whole room, however well it was swept](a-drifts-page-reads-the-whole-room.md)
+- [Marks made a page doubt a healing that an unswept one was sure of](marks-add-a-drift-to-a-pages-sources.md)
 
 ## Fixed, tested in `internal/lab/truth`
 
@@ -1220,6 +1258,7 @@
 - [Copies of one own hash outvote a sound replica](copies-of-one-own-hash-outvote-a-sound-replica.md)
 - [A drift that only hashes show stays unhealed](drift-that-only-hashes-show-stays-unhealed.md)
 - [A restore of a whole state with no hash passes for a healing](hashless-restore-of-a-whole-state-passes-for-a-healing.md)
+- [A long pass panicked as it began to make haste](haste-from-before-an-opening-restore-panics.md)
 - [An heir whose start expires before its source passes for a healing](heir-whose-start-expires-first-passes-for-a-healing.md)
 - [A hole between two lives of one replica was a skip only in short rounds](hole-between-two-lives-of-one-replica-depends-on-the-pace.md)
 - [A landing dropped an own hash that a check gave again](landing-drops-an-own-hash-that-is-given-again.md)
@@ -1280,6 +1319,7 @@
 
 ## Fixed, tested in `internal/send/flow`
 
+- [A busy room that was shed couldn't be asked about](busy-room-that-is-shed-cannot-be-asked-about.md)
 - [When saving took 3 s for a while, recorders made it 25 s](slow-saving-is-multiplied-by-eight.md)
 
 ## Fixed, tested in `internal/send/registrar`
@@ -1294,6 +1334,7 @@
 - [A failed fsync of the spool was forgotten](failed-spool-sync-is-forgotten.md)
 - [A disk that froze during recovery stopped the saving of every log](frozen-disk-during-recovery-stalls-all.md)
 - [Every change of a log's members stayed in shared memory](members-lines-fill-shared-memory.md)
+- [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
 - [One unreadable sector kept a whole spool from being sent](one-unreadable-sector-strands-the-whole-spool.md)
 - [One bad bit in a queue's label dropped its whole run](rotten-spool-head-drops-a-whole-run.md)
 - [One bad bit in a spool's words was sent as fact](rotten-spool-word-blames-a-healthy-replica.md)
@@ -1364,7 +1405,9 @@
 ## Fixed, tested in `registry/postgres`
 
 - [A cancelled commit passed for replicated](cancelled-commit-passes-for-replicated.md)
+- [In an upgrade, a crash of the database left recorders of v0.6 with no registry](crash-leaves-old-recorders-no-registry.md)
 - [A failover kept the registry's generation](failover-keeps-the-registrys-generation.md)
+- [An old recorder vouched for a lost generation](old-recorder-vouches-for-a-lost-generation.md)
 - [The registry kept a useless connection, or never made one](registry-keeps-a-useless-connection.md)
 
 ## Fixed, tested in `tools/faultcheck`
@@ -1391,6 +1434,7 @@
 - [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
 - [A Node server's crash lost a whole run, and its room agreed](crashed-node-server-loses-a-reload-and-the-room-agrees.md)
 - [A Date beside a text like it split a healthy room](date-beside-an-iso-text-splits-a-healthy-room.md)
+- [A `Date` under one key spoiled the replay of texts under another](date-in-one-field-spoils-replay-of-texts.md)
 - [A deferred event that nobody tried again got a healthy replica blamed for a skip](deferred-event-that-all-give-up-is-called-a-skip.md)
 - [A deferred event's id couldn't be used again after a reload or a resync](deferred-id-used-after-a-reload-refuses-the-room.md)
 - [`diff` showed a false difference where keys depend on the state](diff-invents-a-difference-where-keys-depend-on-the-state.md)
@@ -1473,6 +1517,7 @@
 - [`compare` and `rebuild` missed a new build's read from a copied collection](replay-misses-a-read-from-a-copy.md)
 - [A restarted recorder laid its own run after a later one](restarted-recorder-lays-its-own-run-after-a-later-one.md)
 - [A resync erased a rejected event](resync-erases-a-rejected-event.md)
+- [A roll call waited for a silent node if the rows were read meanwhile](roll-call-waits-if-the-rows-are-read-meanwhile.md)
 - [A rollback after a rejected event got a healthy replica named](rollback-after-a-rejection-blames-a-healthy-replica.md)
 - [The runbook says that a restart settles a crashed server](runbook-says-a-restart-settles-a-crashed-server.md)
 - [Two logs of one name were woven into one, and a healthy replica was blamed](second-node-log-of-a-name-blames-the-healthy-replica.md)

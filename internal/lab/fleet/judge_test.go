@@ -250,3 +250,14 @@ func TestAnOldRoomsEarlierSplitAnswersNoPage(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoDriftsOfOneKeyAreToldApartByTheirPlaces(t *testing.T) {
+	s := newScene(report.Drift)
+	earlier := *s.Fault
+	earlier.Planted, earlier.DriftedAfter = second(12), 2
+	s.Earlier = []*fault{&earlier}
+	for pos, want := range map[history.Pos]*fault{3: &earlier, 5: s.Fault} {
+		s.culprit.Between = &[2]history.Pos{0, pos}
+		Equal(t, "the drift's place", s.episodeOf(s.culprit, second(30)).Fault.DriftedAfter, want.DriftedAfter)
+	}
+}

@@ -44,13 +44,15 @@ func (t *truth) episodes() (all []*truth) {
 // episodeOf returns the truth during the fault that a culprit names, or else during the last one before some time.
 func (t *truth) episodeOf(c *report.Culprit, at time.Time) *truth {
 	episodes := slices.DeleteFunc(t.episodes(), func(then *truth) bool { return then.Fault.Planted.After(at) })
-	for _, then := range episodes {
+	alike := slices.DeleteFunc(slices.Clone(episodes), func(then *truth) bool {
 		f := then.Fault
-		if f.Kind == c.Kind && f.hasEvents(c) && f.mayBlame(c.Replica) && (c.Kind != report.Drift || slices.Contains(c.Keys, f.Key)) {
-			return then
-		}
+		return f.Kind != c.Kind || !f.hasEvents(c) || !f.mayBlame(c.Replica) || c.Kind == report.Drift && !slices.Contains(c.Keys, f.Key)
+	})
+	// Only their places tell two drifts of one key apart.
+	if i := slices.IndexFunc(alike, func(then *truth) bool { return then.Fault.hasPositions(c, nil) }); i >= 0 {
+		return alike[i]
 	}
-	return append(episodes, t)[0]
+	return slices.Concat(alike, episodes, []*truth{t})[0]
 }
 
 // sharedTruth is a truth with the lock under which its room changes it.
