@@ -2,6 +2,8 @@
 
 The main job is the whole day: 400 real recorders write 1.25 million records a second in 60,000 rooms, while on-call is paged and a node is lost. Each table here is of one run on separate machines, as `bench/machines/summary` prints it.
 
+[The long day](the-long-day.md#where-the-time-goes) has the latest table, with old rooms on one machine.
+
 ## How it is measured
 
 Every machine runs `bench watch --timeline`. Each second that reads the kernel's counts of CPU, stalls, network and disks, and each process's CPU. Every five it takes a node's metrics and its CPU profile, and twice a second a list of its goroutines, which shows what readers' calls wait for. Senders time a sample of their acknowledgements, and each question is a new process with `--timing`, which gives every moment to one wait, one call or its own work. All of it goes by the wall clock, and is cut into phases afterwards.

@@ -6,7 +6,7 @@
 
 **Cause.** A lost server sent each of its rooms to several visits, and the first went through all that had no marks. [The profiles are here](../the-sweepers-long-day.md#what-stands-in-the-way).
 
-**What is fixed.** [The stream goes on](../the-stream-goes-on.md) past a lost server or a split, and each costs a room about one visit. In days of two minutes at a thirtieth of the size, the lag stays between 10 and 20 s. The day on separate machines hasn't been run since.
+**What is fixed.** [The stream goes on](../the-stream-goes-on.md) past a lost server or a split, and each costs a room about one visit. But on [the long day](../the-long-day.md#where-the-time-goes) three cores are still full, and the lag grows to between 54 and 109 s in 200. The day on separate machines hasn't been run since.
 
 **What is open.** That one visit is still needed, for a split that heals while a replica catches up from an old snapshot. Rooms in doubt take turns. So if servers are lost faster than the sweepers can visit their rooms, such a split is listed late, and so is one whose records reach no block. One whose records disagree in the stream goes first.
 

@@ -1,0 +1,83 @@
+# The long day
+
+## The problem
+
+The day that steered the project lasted 80 s, and nothing expired in it. Worse, a room was retired after its first fault, so the busiest rooms, which get the most pages, were also the youngest. It showed a page's p99 of 0.2 to 1.1 s. With old rooms the same release takes from 8 s to the 12 where the run gives a question up.
+
+## How a room gets its past
+
+| Option | |
+| --- | --- |
+| Write blocks into stopped nodes, as `bench aged` does | The fleet's truth would know nothing of them, so no answer could be graded. |
+| Run for longer | Ten minutes give a room about a dozen moves. |
+| **Run the fleet's own rooms fast, through the real recorders** | 7 million records and 12,000 moves take 41 s. The records' times are those of that minute, and not of a week. |
+
+Old rooms outlive their incidents. So a truth has several faults, and the judge finds the one that a finding names.
+
+**Wrong guesses.** That a sealed gap takes a position. That one `--since` at the moment of healing lies before the room's next record. That two drifts of one key can be told apart without their places, which graded one right listing as wrong. A second reader also found that naming only an earlier split was graded as vague, and not as wrong. The runs below have those last two mistakes.
+
+## Where the time goes
+
+`bench day --long --age 0.25 --duration 200s --pages 3 --retention 4m --patience 12s`, seeds 7321 to 7323, in turn on 32 quiet cores of an AMD EPYC. That is a quarter of the past and a third of the length, so that six runs fit in 40 minutes. "Before" is 1d9e9c60, and "after" 091a9285, with the same recorders. Pages leave out waits for a skipped event, and rooms that a sick server holds. The limit of a page is 33 to 43 ms, and 60 at the p99, [counted as before](where-the-time-goes.md#the-limits-and-how-they-were-counted).
+
+| Three runs each | Before | After | Target |
+| --- | --- | --- | --- |
+| Runs held | None | None: 1, 1 and 5 questions ran out of time or failed | All |
+| Lost | Unknown: nothing was read back | None of 221 million | None |
+| Wrong answers | 0 of 14,210 | **1 of 14,192** | None |
+| Questions that ran out of time or failed | 204, 225, 266 | 1, 1, 5 | None |
+| **A page with a node down: median; p99, ms** | 1,410 to 1,972; over 12,000 | **98 to 124; 560, 744 and 2,586** | 150 |
+| ... in old rooms | 3,040 to 5,108; over 12,000 | 189 to 245; 872, 2,010 and 4,115 | |
+| ... calm | 1,060 to 1,272; over 12,000 | 67 to 83; 462 to 949 | |
+| ... as the node returns | 1,580 to 2,259; over 12,000 | 123 to 177; 1,346 to 2,300 | |
+| Pages right: two hashes; `--live`; bare, % | 98.6 to 99.1; 98.2 to 98.6; 89.6 to 93.4 | 98.2 to 99.5; 98.2 to 99.5; 96.9 to 98.2 | 99.5 |
+| Healthy rooms that agree, % | 82 to 85 | 97.3 to 99.8 | 99 |
+| Splits unlisted, of about 620 | 179, 341, 58 | 7, 5, 5 | None |
+| A split is listed, p99, s | 197 to 212 | 74, 31, 68 | 30 |
+| The sweeper's lag: first quarter; last, s | 91 to 200; 241 to 353 | 15 to 24; 54 to 109 | Flat |
+| Its cores, of three; its memory | 2.7 to 2.9; 18 to 19 GB | 2.3 to 3.0; 9 to 14 GB | 2.5 |
+| The nodes' µs a record | 24.4 to 26.5 | 12.7 to 13.4 | 2.3 is the limit |
+| An acknowledgement's p99 with a node down, ms | 2,512 to 3,299 | 486 to 945 | 500 |
+
+Before, the questions' own processes took 9 to 13 of the senders' 20 cores, so its acknowledgements and flushes were also short of CPU. After, they take 2 to 5. The host took up to 2.6 cores before, and 0.2 after.
+
+| A page's steps with a node down, after: median; p99, ms | The limit | 7321 | 7322 | 7323 |
+| --- | --- | --- | --- | --- |
+| Pages | | 300 | 303 | 333 |
+| Waiting for the flush | 9 | 17; 564 | 16; 227 | 20; 1,505 |
+| Its own work | 2; 17 | 20; 258 | 23; 277 | 28; 1,488 |
+| Its process's start and end | 9 | 23; 161 | 22; 104 | 27; 141 |
+| Reading records | 2 | 2; 48 | 3; 46 | 4; 151 |
+| Waiting for the roll call | 0 to 10 | 0; 76 | 0; 27 | 0; 50 |
+| Seeking a time | | 0; 49 | 0; 25 | 0; 40 |
+
+| The nodes' cores, of nine | Before | After |
+| --- | --- | --- |
+| All | 6.7 to 6.9 | 4.0 to 4.2 |
+| Questions | 2.5 to 2.7 | 0.36 to 0.44 |
+| Blocks and merges | 1.0 to 1.2 | 1.0 to 1.3 |
+| Packs | 0.80 to 0.89 | 1.06 to 1.09, for a seventh more records |
+| Repair | 0.56 to 0.77 | 0.32 to 0.62 |
+| For the sweeper | 0.42 to 0.72 | 0.27 to 0.28 |
+
+The time on disk and in the network wasn't measured in these runs. The gains were timed alone only on a few shared cores, or by counts: [the stream](the-stream-goes-on.md), [visits](visits-by-what-is-new.md), [ended logs](ended-logs.md), [a page's work](bounding-a-page.md), [its trips](trips-in-a-row.md) and [the nodes' reads](cheaper-reads.md).
+
+**The wrong answer** was a `--live` page in an old room, on seed 7323. It named an `order` split where the fault was of another kind. It wasn't kept, and isn't traced. It may be [a healed split that was taken to last](bugs/healed-dispute-lasts-after-a-move.md), which was mended later. Shorter runs had one like it on ebd5b5f5, and one wrong answer on b9afdfe7.
+
+**Against b9afdfe7,** 1d9e9c60 ran three times in turn for 100 s. Both had a p99 of over 8 s in every quarter. The release listed 304 to 346 of about 350 splits, and 1d9e9c60 only 102 to 225 of about 320: the correctness fixes had made listing under a backlog worse.
+
+**For ten minutes** it has run once, on 880bd91d at `--scale 0.05 --age 0.25`, beside other work that took 17 to 24 cores. Nothing was lost of 42 million records, and no answer of 4,338 was wrong, though the judge took one for that. 378 of 380 splits were listed. The lag was 24, 23, 79 and 85 s by quarter, and the sweeper's cores rose from 1.0 to 2.2.
+
+## What stands in the way
+
+| In the way | The measurement | What it would take |
+| --- | --- | --- |
+| **The sweeper is full,** and its lag still grows | 2.9 of three cores from the second quarter on, so 12 for the whole day are too few | A listing reads around each listed split, 10,000 records a visit. Marks pass every record again, at 2.6 µs. Each room of a lost server costs a visit. |
+| **Ended logs aren't folded** | 15 to 40 µs a log for each visit and page: a visit takes 17 ms at 1,000 logs, and 145 at 10,000. The target of 1.2 times is missed. | [A summary that old splits don't defeat](ended-logs.md) |
+| **A page reads whole blocks** | About 90,000 records in an old room. `--since` with `--until` there can take over 15 s. | Smaller reads, and no look at each healed split |
+| **The flush's tail** | 227 to 1,505 ms at the p99. It goes with the acknowledgements', and isn't traced. | The senders share one heap here, so separate machines may tell. |
+| **A new process** | 22 to 27 ms at the median, and over 100 at the p99 | |
+| **A silent node,** which this day doesn't have | Half a second for each roll call | [A recorded fact](requiring-a-registry.md) that no server can escape |
+| Pages that are refused | 0.5 to 3.1% | They weren't traced at this size. Smaller runs' were mostly of loads with no `from`. |
+
+One machine doesn't hold the day, so it hasn't been run on separate ones since, and the loss in the run that filled its disks stays unknown.
