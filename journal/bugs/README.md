@@ -411,6 +411,10 @@
 - [A room inside the unflushed window was called a wrong call](young-room-is-no-such-room.md)
 - [A zone from its first folders began a new cluster](zone-from-its-first-folders-founds-a-new-cluster.md)
 
+## Fixed, tested in `internal/capture/store/index`
+
+- [A failed write of the index's manifest left Pebble's memory unsound](failed-manifest-write-unsettles-pebble.md)
+
 ## Fixed, tested in `internal/capture/store`
 
 - [Adding nodes freed no space on full ones](added-nodes-free-no-space-on-full-ones.md)

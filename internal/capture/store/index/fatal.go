@@ -21,7 +21,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 
 // Fatalf fails the store. Pebble expects it to end the process, and otherwise carries on: after a failed
 // commit or a broken invariant its calls report success. So the index is then used no more.
-// A failed write of the manifest is the exception. It leaves memory sound, and a full disk must stay readable.
+// A failure to begin a new manifest is the exception. It leaves reads sound, and a full disk must stay readable.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	err := l.index.health.Fail(fmt.Errorf(format, args...))
 	if !slices.ContainsFunc(args, isFailedWrite) {

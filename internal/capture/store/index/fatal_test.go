@@ -5,11 +5,15 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/splitpoint/internal/base/disk"
 	. "example.com/splitpoint/internal/base/expect"
@@ -57,4 +61,27 @@ func TestAnIndexThatCannotWriteItsManifestStillServes(t *testing.T) {
 	var walked string
 	Check(x.Walk(Range{Prefix: []byte{MetaKeys}}, func(key, value []byte) bool { walked += string(key) + string(value); return true }))
 	Equal(t, "a walk", walked, "kv")
+}
+
+// Pebble's memory is sound only if it installs each version that it has prepared.
+func TestAFailedWriteOfTheManifestIsToldToTheStoreAndNotToPebble(t *testing.T) {
+	fs, key := vfs.NewCrashableMem(), []byte{MetaKeys, 'k'}
+	var isFull atomic.Bool
+	x := openOn(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	Check(errors.Join(x.Set(key, []byte("before")), x.Flush(), x.Set(key, []byte("after"))))
+	isFull.Store(true)
+	Equal(t, "the flush fails", errors.Is(x.Flush(), health.ErrFailed), true)
+	for start := time.Now(); x.db.Metrics().MemTable.Count > 1; time.Sleep(time.Millisecond) {
+		if time.Since(start) > 20*time.Second {
+			t.Fatal("Pebble has not installed the flush's version")
+		}
+	}
+	Equal(t, "the value", string(Must(x.Get(key))), "after")
+	killed := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	Equal(t, "the value after a restart", string(Must(openOn(t, killed).Get(key))), "before")
 }

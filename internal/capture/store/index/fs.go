@@ -24,6 +24,9 @@ type guardedFS struct {
 	// truthful is for a compaction, which is told of a failure also during pebble.Open.
 	// Otherwise its table, which doesn't exist, would take the place of sound ones.
 	truthful bool
+	// shielded is for the manifest, whose writes never seem to fail. Pebble has by then renumbered its tables
+	// for the new version, and doesn't undo that. The store learns of the failure from its health.
+	shielded bool
 }
 
 // compacting is Pebble's category for the tables that a compaction writes.
@@ -35,7 +38,7 @@ func (x guardedFS) change(do func() error) error {
 	if err == nil {
 		err = x.index.health.Fail(do())
 	}
-	if !x.index.opened.Load() && !x.truthful {
+	if !x.index.opened.Load() && !x.truthful || x.shielded {
 		return nil
 	}
 	return err
@@ -88,6 +91,7 @@ func (x guardedFS) Create(name string, category vfs.DiskWriteCategory) (disk.Fil
 	if err != nil {
 		return nil, err
 	}
+	x.shielded = strings.HasPrefix(x.PathBase(name), "MANIFEST-")
 	return guardedFile{created, x}, nil
 }
 
