@@ -96,7 +96,6 @@ None of these was traced.
 The machine was very busy, so times say little.
 
 - **A `--live` page in an old room named a split of another kind than its fault,** once in [three long days](the-long-day.md#where-the-time-goes).
-- **A node logged "short records can't be spelled out" for eleven records, with no damage planted.** That followed a mixed upgrade from b9afdfe7, kills, a drain and late runs. `cat` was right and `verify` clean, but that copy may have counted while it couldn't be read. It didn't repeat in three runs.
 - With 25 s of retention and after faults, `serve` took 32 to 38 s on a healthy room of 1,108 ended logs, and refused it as `expired`. With late runs, two questions took over 40 s, and three recorders' closes timed out.
 - Two planted splits in rooms of hundreds of runs were missing from the last `splits`.
 - With tiny strides between marks, two rooms in 5,600 questions had `healed: null` when swept, and true or false with `--exhaustive`. With no `from`, `splits` sometimes says `healed: true` where `bisect` says `null`, and some listed drifts later lose their keys.

@@ -118,3 +118,31 @@ func TestShortBlocksThatFillSeveralHolesAreImportedTogether(t *testing.T) {
 		wantWhole(t, s.Store, a, 1)
 	})
 }
+
+// A replay files an import again, and so may bring back a block without the records that it rests on.
+func TestAHandOffAndACrashLeaveNoCopyThatCannotBeRead(t *testing.T) {
+	for _, handOff := range []func(*shortStore){
+		func(s *shortStore) { Must(s.Drop("r", false, func(Room) bool { return true })) },
+		func(s *shortStore) { Check(s.Shed("r", func(RunID, Stretch) bool { return true })) },
+	} {
+		bubble(t, func(t *testing.T) {
+			fs := vfs.NewCrashableMem()
+			peer, s, a := openShort(t, vfs.NewMem()), openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 22)
+			peer.shelve(a, 1, 22, 11)
+			Check(s.Import(peer.asStored(1, 11, "a")))
+			Check(s.Flush(t.Context()))
+			Check(s.Import(peer.asStored(12, 22, "a")))
+			for range 2 { // the second time, the import is known only from the replay
+				handOff(s)
+				Check(s.flushIndex())
+				fs = fs.CrashClone(vfs.CrashCloneCfg{})
+				s = openShort(t, fs)
+				shown := s.positions("a")
+				Equal(t, "what can be read of what it shows", wantSpans(t, everything(s.Store, a, 1), a), shown)
+			}
+			Check(s.Flush(t.Context()))
+			handOff(s)
+			Equal(t, "what a later hand-off leaves", s.positions("a"), history.Positions(nil))
+		})
+	}
+}

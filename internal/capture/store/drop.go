@@ -11,7 +11,7 @@ import (
 // Drop forgets a room's records and marks, and its claims unless they are to
 // be kept, if still approves of the room as it is. Nothing can change the room
 // between that call and the drop. A crash soon afterwards may bring the room
-// back, or some of it.
+// back, or some of it. A room that has lately imported short blocks stays, unless it is erased.
 func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropped bool, err error) {
 	if err := s.calls.enter(); err != nil {
 		return false, err
@@ -22,7 +22,7 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 		return false, err
 	}
 	defer r.mu.Unlock()
-	if !still(new(RoomMemory).summarize(r.runs)) {
+	if s.log.imports.has(name) && !s.options.Erased(name) || !still(new(RoomMemory).summarize(r.runs)) {
 		return false, nil
 	}
 	keys, waste := [][]byte{namedKey(index.PastKeys, name), namedKey(index.StubKeys, name)}, map[location]bool{}
@@ -72,6 +72,9 @@ func (s *Store) Shed(name string, needless func(RunID, Stretch) bool) error {
 		return err
 	}
 	defer r.mu.Unlock()
+	if s.log.imports.has(name) {
+		return nil
+	}
 	var changes []func(index.Batch)
 	waste := map[location]bool{}
 	for i := range r.runs {

@@ -37,6 +37,8 @@ func (s *Store) Import(blocks []Block) (err error) {
 			}
 		}
 	}
+	end := s.log.imports.begin(blocks...)
+	defer func() { end(s.log.next()) }()
 	if blocks, err = s.founded(blocks); err != nil {
 		return err
 	}
@@ -123,7 +125,7 @@ func (s *Store) needs(b *block.Block) (bool, error) {
 	}), nil
 }
 
-func (s *Store) replayImport(entry []byte) error {
+func (s *Store) replayImport(entry []byte, commit uint64) error {
 	for in := field.NewReader(entry); len(in.Rest()) > 0; {
 		at := readLocation(&in)
 		b, err := s.shelf.get(nil, at)
@@ -136,9 +138,13 @@ func (s *Store) replayImport(entry []byte) error {
 		} else if err != nil {
 			return err
 		}
+		if b.Opened, err = block.Open(b.Data); err != nil {
+			return err
+		}
+		s.log.imports.begin(b)(commit + 1)
 		end := at.offset + frame.HeadSize + int64(at.size)
 		err = s.shelf.update(at.file, func(f *blockFile) { f.durable = max(f.durable, end) })
-		if err = errors.Join(err, s.journal.adopt(at, b)); err != nil {
+		if err = errors.Join(err, s.journal.fileImported(describeBlock(at, b.Opened))); err != nil {
 			return err
 		}
 	}
