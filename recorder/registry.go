@@ -24,6 +24,10 @@ const DefaultRegistryTimeout = 5 * time.Second
 // must change whenever a row may have been lost, as when the table is made anew or restored from a backup.
 type Registry = registrar.Registry
 
+// Continues may follow a generation's text, up to 32 times, each with an earlier generation of which it has lost no row.
+// The nodes then stop waiting for that one, which otherwise takes a seal.
+const Continues = registrar.Continues
+
 // Row is a run in a Registry. It has these fields, of which the first two are its key:
 //
 //	Room, ID string // the ID is up to 128 hexadecimal digits

@@ -6,8 +6,8 @@
 
 **Cause.** Recovery empties the table. v0.6 inserts its row only when it creates the table, and the manual's statement updated no rows.
 
-**Fix.** `NewGeneration` and the manual's statement insert the row if it is missing, and the changelog says to run that before the restart. It stays a manual step, since v0.6 can't be changed.
+**Fix.** [A generation lasts one life of the database](../a-generation-is-one-life.md), so newer recorders leave v0.6's table as it is, and never change its row. A first fix had only mended the manual step.
 
-**Test.** `TestTheManualStepGivesTheLastReleaseAGenerationAfterACrash` found no row without the fix. The tester's script passes with the new statement in place of the old.
+**Test.** `TestTheLastReleaseKeepsItsRegistryThroughACrashAndIsAnsweredFor`.
 
-**Cost.** None.
+**Cost.** Recorders of v0.6 notice no failover, as in their own release.

@@ -6,7 +6,7 @@
 
 **Fix.** The generation has the database's timeline and the table's file too. Both are left out while they are the first, so recorders of v0.6 and later ones share a generation on a database that has never failed over.
 
-[An unlogged table](registry-on-files-that-are-put-back-keeps-its-generation.md) has since replaced the timeline.
+[The server's start](../a-generation-is-one-life.md) has since replaced the timeline.
 
 **Cost.** A promoted server can't show that it was the synchronous standby. So every failover begins a new generation. Running recorders [take that up by themselves](../a-registry-on-the-roll.md#a-new-generation), and the old one needs a seal.
 

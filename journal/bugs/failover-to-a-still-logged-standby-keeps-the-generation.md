@@ -1,4 +1,4 @@
-# A failover to a standby whose table was still logged kept the generation (open in part)
+# A failover to a standby whose table was still logged kept the generation
 
 **Found by** a model tester of the registry and the packages, in [the change that unlogged the table](registry-on-files-that-are-put-back-keeps-its-generation.md), before its release.
 
@@ -6,16 +6,8 @@
 
 **Cause.** The promoted table was logged, so it still had its row. A recorder took that for the upgrade, unlogged the table, and kept the generation.
 
-**Fix.** Each answer gives the database's system identifier and timeline. A recorder that meets one generation under two of those replaces it, once for all recorders, before it answers. If its role may not, its calls fail and name the statement to run. A restored dump is noticed in the same way.
+**A first fix** had a recorder renew a generation that it met on two installations or timelines. That failed if all recorders had restarted.
 
-| Also weighed | Why not |
-| --- | --- |
-| Renew when a table that was unlogged is found logged | A recorder that has just started may unlog it first, and then nobody notices. |
-| Renew whenever a table is unlogged after the first timeline | Every upgrade on a database that has ever failed over would take the registry from the running recorders of v0.6, and need a seal. |
-| Undo the change | Any start on a snapshot would keep the generation again, and not only around an upgrade. |
+**Fix.** [A generation lasts one life of the database](../a-generation-is-one-life.md), which replaced that. Its page has the cost.
 
-**Tests.** `TestAFailoverToAStandbyFromBeforeTheUpgradeBeginsOneNewGeneration` and `TestARoleThatCantRenewAGenerationOnAnotherServerGivesNoAnswer` failed without the fix. The tester's script passes with it.
-
-**Cost.** Each call has the database read its control file, which wasn't timed. A `pg_upgrade` under running recorders should now begin a new generation too, since it changes the identifier.
-
-**Open.** It takes a call from a recorder that had used the old primary. Until then a new recorder answers under the old generation, and for good if all have restarted. The timeline in the generation's name had covered that. `TestOpenBugSoDoesOneThatNoRecorderOutlasts` is expected to fail.
+**Test.** `TestAFailoverToAStandbyFromBeforeTheUpgradeContinuesNothing`, in which no recorder outlasts the failover. It was expected to fail.

@@ -6,8 +6,6 @@
 
 **Cause.** Only the new recorders' name for the generation had the timeline. The old one didn't see the promotion, and went on answering the nodes' reads.
 
-**Fix.** [The database now forgets the generation](registry-on-files-that-are-put-back-keeps-its-generation.md) at a promotion. An old recorder's reads fail until a new one has called, and then show another generation.
+**Fix.** [A generation lasts one life of the database](../a-generation-is-one-life.md), so the two releases never share a name, and an old recorder answers for no new one. That replaced a first fix, in which a promotion emptied the table.
 
-**Test.** `TestARecorderOfTheLastReleaseNoticesAFailover`, which reads as v0.6 does, on a real standby. It failed without the fix. The tester's script wasn't at hand, and no program of v0.6 was run.
-
-**Cost.** If only recorders of v0.6 run after a recovery, nobody begins the generation, and their loads wait for the nodes. Running `postgres.Schema` begins it.
+**Tests.** `TestAPromotionBeginsANewGeneration` and `TestRunningServersTakeUpANewGeneration`.

@@ -6,15 +6,12 @@
 
 **Cause.** To the database such a start is a recovery from a crash, which kept the generation.
 
-**Fix.** The table that holds the generation is unlogged, so the database itself empties it in every recovery: after a crash, on a snapshot or a backup, and at a promotion. The next call begins a new one. This replaced the timeline in the generation's name. A table that is still logged gives no answer, and is changed by the first recorder that owns it.
+**A first fix** kept the generation in an unlogged table, which every recovery empties. A copy of a database that was shut down starts with no recovery.
 
-| Also weighed | Why not |
-| --- | --- |
-| The server's start time in the generation | It catches every copy, but each clean restart would need a seal. |
-| Each recorder remembers how far the database had got | It costs no crash anything, but knows nothing once all servers have restarted, as they do in a long outage. |
+**Fix.** [A generation lasts one life of the database](../a-generation-is-one-life.md). Such a copy continues the life that ended with it, but not the later one that wrote the row, and the nodes remember that one.
 
-**Tests.** `TestFilesThatArePutBackBeginANewGeneration`, which failed without the fix. `TestRowsOutlastAPauseAndACrash` had demanded that a crash keeps the generation. No client can tell that from the snapshot, so it now demands this of a clean restart, and the opposite of a crash.
+**Tests.** `TestFilesThatArePutBackDontContinueTheLifeThatTheyLack`, whose second case was expected to fail, and `TestTheNodesRememberAGenerationThatACopyLacks`.
 
-**Cost.** A crash of the database now costs what a failover does: rooms that need the roll are refused until the old generation is sealed. The role needs `INSERT` on one more table.
+**Open: a twin.** The nodes can't remember a life that they never heard of. It takes all of these: a copy at a clean shutdown, no recorder in touch with a node for the whole next life, a server that starts in it and never reaches a node, and the copy put back. The nodes and the database then hold just what they would after a plain restart. `TestOpenBugAndOneThatTheyNeverHeardOf` is expected to fail.
 
-**Open.** A copy of a database that was shut down starts with no recovery. `TestOpenBugSoDoThoseOfADatabaseThatWasStopped` is expected to fail. The manual keeps its step for that, and for a `TRUNCATE` beside a recorder of v0.6.
+Two things would end it, and neither was taken. No restart could count as continued, so that each needs a seal. Or such a server's loads could fail, so that a site which comes back from a power-down serves no room before its capture nodes are up.

@@ -1,13 +1,13 @@
-# An upgrade leaves a silent registry (open)
+# An upgrade left a silent registry
 
 **Found by** a model tester of the registry's fixes (X22).
 
-**How it shows.** If the database has ever failed over, healthy rooms are refused once the last recorder of v0.6 has ended, until `seal --silent-for`.
+**How it showed.** If the database had ever failed over, or the table had had a `TRUNCATE`, healthy rooms were refused once the last recorder of v0.6 had ended, until `seal --silent-for`.
 
-**Cause,** by reading. [The timeline in the generation](failover-keeps-the-registrys-generation.md) makes the two releases name one table differently, and no new recorder reads under the old name.
+**Cause.** The two releases named one table differently, and no new recorder read under the old name.
 
-**Tried.** Nothing was built. A new recorder can't tell whether the last failover came before the old recorders' rows, so it may not answer for them. The fix that caused this stays, since it ended a wrong answer.
+**Fix.** [A generation lasts one life of the database](../a-generation-is-one-life.md), and each continues the name that v0.6 gives the table.
 
-**Test.** The script `changed-rolls/upgrade-leaves-a-silent-registry`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Tests.** `TestTheLastReleaseKeepsItsRegistryThroughACrashAndIsAnsweredFor`, on a table that was truncated, and `TestAGenerationThatIsContinuedNeedsNoSeal`.
 
-**Since then** [the timeline has left the name](registry-on-files-that-are-put-back-keeps-its-generation.md), so a failover no longer does this. A table whose file has changed still does. `TestOpenBugBothReleasesNameATableAlikeThatWasOnceRewritten` has replaced the script, which makes a failover.
+**Cost.** The rows of v0.6's recorders are as safe as v0.6 made them: after a loss, its manual's step is needed.

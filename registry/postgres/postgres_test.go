@@ -34,6 +34,12 @@ func generationOf(t *testing.T, r *postgres.Registry) string {
 	return generation
 }
 
+// continues reports whether the nodes would take one generation to have all of another's rows.
+func continues(later, earlier string) bool {
+	name, _, _ := strings.Cut(earlier, recorder.Continues)
+	return slices.Contains(strings.Split(later, recorder.Continues), name)
+}
+
 func idsOf(t *testing.T, r *postgres.Registry, room string) string {
 	_, rows, err := r.List(t.Context(), room)
 	Check(err)
@@ -88,7 +94,7 @@ func TestTheGenerationChangesWheneverRowsMayBeLost(t *testing.T) {
 	for _, loss := range []string{postgres.NewGeneration, "TRUNCATE splitpoint_runs", "DROP TABLE splitpoint_runs", "DROP TABLE splitpoint_runs, splitpoint_registry"} {
 		before := generationOf(t, r)
 		Must(db.ExecContext(t.Context(), loss))
-		Equal(t, loss, generationOf(t, r) != before, true)
+		Equal(t, loss, continues(generationOf(t, r), before), false)
 	}
 }
 
@@ -105,12 +111,13 @@ func TestRowsOutlastAPauseAndACrash(t *testing.T) {
 	server.Stop()
 	server.Restart()
 	db.SetMaxIdleConns(0) // its connections have ended
-	Equal(t, "the generation after a pause and a restart", Must(r.Add(t.Context(), rowOf("r", "02"))), generation)
+	restarted := Must(r.Add(t.Context(), rowOf("r", "02")))
+	Equal(t, "whether the generation is continued after a pause and a restart", continues(restarted, generation), true)
 	server.Crash()
 	expectNoAnswer(t, "after a crash", r)
 	server.Restart()
 	Equal(t, "the rows", idsOf(t, r, "r"), "01 02")
-	Equal(t, "whether the generation outlasts what may be a snapshot's start", generationOf(t, r) == generation, false)
+	Equal(t, "whether the generation outlasts what may be a snapshot's start", continues(generationOf(t, r), generation) || continues(generationOf(t, r), restarted), false)
 }
 
 func TestOnlyAPrimaryThatItsStandbyFollowsAnswers(t *testing.T) {
@@ -135,7 +142,7 @@ func TestARoleWithTheLeastRightsWillDo(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	Must(server.Open().ExecContext(t.Context(), postgres.Schema+
-		"CREATE ROLE product LOGIN; GRANT SELECT, INSERT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
+		"CREATE ROLE product LOGIN; GRANT SELECT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
 	db := Must(sql.Open("pgx", server.URL()+"&user=product"))
 	defer db.Close()
 	r := postgres.New(db)
@@ -149,7 +156,6 @@ func TestAPromotionBeginsANewGeneration(t *testing.T) {
 	primary := pgtest.Start(t)
 	r := postgres.New(primary.Open())
 	before := generationOf(t, r)
-	Equal(t, "the parts of a first generation, as v0.6 reads it", strings.Count(before, "/"), 1)
 	standby := primary.Standby()
 	standby.Crash()
 	Must(r.Add(t.Context(), rowOf("r", "01")))
@@ -159,14 +165,14 @@ func TestAPromotionBeginsANewGeneration(t *testing.T) {
 
 	r = postgres.New(standby.Open())
 	Equal(t, "the rows that are left", idsOf(t, r, "r"), "")
-	Equal(t, "whether the generation is the same", generationOf(t, r) == before, false)
+	Equal(t, "whether the generation is continued", continues(generationOf(t, r), before), false)
 }
 
 // synchronous returns a primary whose commits wait for its standby.
 func synchronous(t *testing.T) (primary, standby *pgtest.Server) {
 	primary = pgtest.Start(t)
 	Must(primary.Open().ExecContext(t.Context(), postgres.Schema+
-		"CREATE ROLE product LOGIN; GRANT SELECT, INSERT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
+		"CREATE ROLE product LOGIN; GRANT SELECT ON splitpoint_registry TO product; GRANT SELECT, INSERT, DELETE ON splitpoint_runs TO product"))
 	standby = primary.Standby()
 	Must(primary.Open().ExecContext(t.Context(), "ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'"))
 	primary.Crash()
@@ -247,82 +253,4 @@ func TestAConnectionThatTakesLongerThanACallIsMadeForTheNext(t *testing.T) {
 		cancel()
 	}
 	Equal(t, "the last call's error", err, nil)
-}
-
-func putFilesBack(t *testing.T, stop func(*pgtest.Server)) {
-	server := pgtest.Start(t)
-	before := generationOf(t, postgres.New(server.Open()))
-	stop(server)
-	putBack := server.Snapshot()
-	server.Restart()
-	Must(postgres.New(server.Open()).Add(t.Context(), rowOf("r", "01")))
-	server.Crash()
-	putBack()
-	server.Restart()
-	r := postgres.New(server.Open())
-	Equal(t, "the rows that are left", idsOf(t, r, "r"), "")
-	Equal(t, "whether the generation is the same", generationOf(t, r) == before, false)
-}
-
-func TestFilesThatArePutBackBeginANewGeneration(t *testing.T) {
-	t.Parallel()
-	putFilesBack(t, (*pgtest.Server).Crash)
-}
-
-func TestOpenBugSoDoThoseOfADatabaseThatWasStopped(t *testing.T) {
-	OpenBug(t, "registry-on-files-that-are-put-back-keeps-its-generation")
-	putFilesBack(t, (*pgtest.Server).Stop)
-}
-
-func TestARecorderOfTheLastReleaseNoticesAFailover(t *testing.T) {
-	t.Parallel()
-	asItReads := func(server *pgtest.Server) (generation string) {
-		const itsWay = `SELECT coalesce(min(generation::text || '/' || 'splitpoint_runs'::regclass::oid::text), 'none') FROM splitpoint_registry`
-		Check(server.Open().QueryRowContext(t.Context(), itsWay).Scan(&generation))
-		return generation
-	}
-	primary := pgtest.Start(t)
-	Must(primary.Open().ExecContext(t.Context(), postgres.Schema+"ALTER TABLE splitpoint_registry SET LOGGED; CREATE ROLE product LOGIN; GRANT ALL ON splitpoint_registry, splitpoint_runs TO product"))
-	before := asItReads(primary)
-	notTheOwner := Must(sql.Open("pgx", primary.URL()+"&user=product"))
-	defer notTheOwner.Close()
-	_, err := postgres.New(notTheOwner).Add(t.Context(), rowOf("r", "01"))
-	Equal(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "owner must run ALTER TABLE"), true)
-	Equal(t, "the generation that both releases share", generationOf(t, postgres.New(primary.Open())), before)
-
-	standby := primary.Standby()
-	primary.Crash()
-	standby.Promote()
-	Equal(t, "what it reads before a newer recorder has called", asItReads(standby), "none")
-	after := generationOf(t, postgres.New(standby.Open()))
-	Equal(t, "whether they share a new one then", after != before && after == asItReads(standby), true)
-}
-
-func TestTheManualStepGivesTheLastReleaseAGenerationAfterACrash(t *testing.T) {
-	t.Parallel()
-	server := pgtest.Start(t)
-	generationOf(t, postgres.New(server.Open()))
-	server.Crash()
-	server.Restart()
-	db, rows := server.Open(), 0
-	Must(db.ExecContext(t.Context(), postgres.NewGeneration))
-	Check(db.QueryRowContext(t.Context(), "SELECT count(*) FROM splitpoint_registry").Scan(&rows))
-	Equal(t, "the generations", rows, 1)
-}
-
-func TestOpenBugEachRestoreOfADumpBeginsANewGeneration(t *testing.T) {
-	OpenBug(t, "restored-dump-keeps-the-generation")
-	first := pgtest.Start(t)
-	generationOf(t, postgres.New(first.Open()))
-	second := first.FromADump()
-	before := generationOf(t, postgres.New(second.Open()))
-	Equal(t, "whether the generation is the same", generationOf(t, postgres.New(second.FromADump().Open())) == before, false)
-}
-
-func TestOpenBugBothReleasesNameATableAlikeThatWasOnceRewritten(t *testing.T) {
-	OpenBug(t, "upgrade-leaves-a-silent-registry")
-	db := pgtest.Start(t).Open()
-	Must(db.ExecContext(t.Context(), postgres.Schema))
-	Must(db.ExecContext(t.Context(), "TRUNCATE splitpoint_runs"))
-	Equal(t, "the parts of its generation, as v0.6 reads it", strings.Count(generationOf(t, postgres.New(db)), "/"), 1)
 }

@@ -83,10 +83,7 @@ func TestASealGivesARegistryUpUntilItIsUsedAgain(t *testing.T) {
 // A failover may have lost the row of a server that no node has heard, so it takes a seal to give the old generation up.
 func TestRunningServersTakeUpANewGeneration(t *testing.T) {
 	withProduct(t, func(p *product) {
-		host := func(name string) *recorder.Recorder {
-			return p.hostWith(recorder.Options{Name: name, Registry: p.table, OnWarning: func(error) {}})
-		}
-		home, away := host("home"), host("away")
+		home, away := p.quietHost("home"), p.quietHost("away")
 		snapshot := p.closeRoom(home)
 		p.table.Recreate()
 		time.Sleep(30 * time.Second)
@@ -101,6 +98,63 @@ func TestRunningServersTakeUpANewGeneration(t *testing.T) {
 		p.bringBack(away)
 		p.expectBare("after the cut", "misapplied u:2 on b")
 	})
+}
+
+func (p *product) quietHost(name string) *recorder.Recorder {
+	return p.hostWith(recorder.Options{Name: name, Registry: p.table, OnWarning: func(error) {}})
+}
+
+func TestAGenerationThatIsContinuedNeedsNoSeal(t *testing.T) {
+	for hides, want := range map[bool]string{false: "agree", true: "refused"} {
+		withProduct(t, func(p *product) {
+			home, away := p.quietHost("home"), p.quietHost("away")
+			snapshot := p.closeRoom(home)
+			if p.cutOnceSettled(); hides {
+				p.load(away, "b", snapshot).apply(2, 50)
+			}
+			p.table.Restart()
+			time.Sleep(15 * time.Second)
+			p.expectBare("beside a silent server of the old generation", want)
+			p.bringBack(away)
+			time.Sleep(15 * time.Second)
+			Equal(p.T, "those that are waited for", len(Must(p.reader.Absent(p.soon(), protocol.MaxLag))), 0)
+			lists := p.table.Lists.Load()
+			p.bare()
+			Equal(p.T, "a question reads the registry once at most", p.table.Lists.Load()-lists <= 1, true)
+		})
+	}
+}
+
+// loseARowToACopy has a server that no node has heard go wrong, and then puts back a copy of the database from its last shutdown.
+func (p *product) loseARowToACopy(isReadMeanwhile bool) {
+	home := p.quietHost("home")
+	snapshot := p.closeRoom(home)
+	putBack := p.table.Restart()
+	if isReadMeanwhile {
+		time.Sleep(15 * time.Second)
+	}
+	Check(home.Close(p.soon()))
+	p.cut("away", "*")
+	away := p.quietHost("away")
+	p.load(away, "a", snapshot).apply(2, 0)
+	p.load(away, "b", snapshot).apply(2, 50)
+	putBack()
+	p.host("next")
+	time.Sleep(15 * time.Second)
+	p.expectBare("on the copy", "refused")
+	p.bringBack(away)
+	time.Sleep(15 * time.Second)
+	p.sealGone(p.reader)
+	p.expectBare("after the cut", "misapplied u:2 on b")
+}
+
+func TestTheNodesRememberAGenerationThatACopyLacks(t *testing.T) {
+	withProduct(t, func(p *product) { p.loseARowToACopy(true) })
+}
+
+func TestOpenBugAndOneThatTheyNeverHeardOf(t *testing.T) {
+	OpenBug(t, "registry-on-files-that-are-put-back-keeps-its-generation")
+	withProduct(t, func(p *product) { p.loseARowToACopy(false) })
 }
 
 // tenant starts a server whose credential has a prefix.

@@ -68,4 +68,10 @@ type RegistryAnswer struct {
 	Serial  uint64
 	Rows    []Row  `cbor:",omitempty"`
 	Failure string `cbor:",omitempty"`
+	// Registry is the generation that was read. It has lost no row of those that it Continues, and so answers for them too.
+	Registry  RegistryID   `cbor:",omitempty"`
+	Continues []RegistryID `cbor:",omitempty"`
 }
+
+// MaxContinued is how many of those a node heeds.
+const MaxContinued = 32

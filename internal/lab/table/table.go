@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,22 @@ func (t *Table) Recreate() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.generation, t.rooms = rand.Text(), map[string]map[recorder.Row]bool{}
+}
+
+// Restart begins a new generation that continues the present one. It returns a function that puts back a copy from just before.
+func (t *Table) Restart() (putBack func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last, copied := t.generation, map[string]map[recorder.Row]bool{}
+	for room, rows := range t.rooms {
+		copied[room] = maps.Clone(rows)
+	}
+	t.generation = rand.Text() + recorder.Continues + last
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.generation, t.rooms = rand.Text()+recorder.Continues+last, copied
+	}
 }
 
 // Set has each call take some time, with its effect in the middle, or fail.

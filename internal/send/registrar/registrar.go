@@ -60,7 +60,7 @@ func New(ctx context.Context, registry Registry, link *uplink.Link, warn func(er
 func (r *Registrar) Run() {
 	for r.ctx.Err() == nil {
 		for r.id.Load() == 0 {
-			if _, err := r.list(r.ctx, anyRoom); err != nil && wait.For(r.ctx, tidyInterval) != nil {
+			if _, _, err := r.list(r.ctx, anyRoom); err != nil && wait.For(r.ctx, tidyInterval) != nil {
 				return
 			}
 		}
@@ -136,7 +136,7 @@ func (r *Registrar) meet(generation string) error {
 	return ErrOtherGeneration
 }
 
-func (r *Registrar) list(ctx context.Context, room string) ([]Row, error) {
+func (r *Registrar) list(ctx context.Context, room string) (generation string, _ []Row, _ error) {
 	call, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	generation, rows, err := r.registry.List(call, room)
@@ -144,24 +144,24 @@ func (r *Registrar) list(ctx context.Context, room string) ([]Row, error) {
 		r.warn(fmt.Errorf("%w: %w", ErrRegistryFails, err))
 	}
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
-	return slices.DeleteFunc(rows, func(row Row) bool { return isOfOtherCluster(row, r.cluster) }), r.meet(generation)
+	return generation, slices.DeleteFunc(rows, func(row Row) bool { return isOfOtherCluster(row, r.cluster) }), r.meet(generation)
 }
 
 // read is list for a node. A row that it can't read may be any run, so then it fails.
-func (r *Registrar) read(ctx context.Context, room string) ([]protocol.Row, error) {
-	rows, err := r.list(ctx, room)
+func (r *Registrar) read(ctx context.Context, room string) (protocol.RegistryAnswer, error) {
+	generation, rows, err := r.list(ctx, room)
 	decoded := make([]protocol.Row, len(rows))
 	for i := 0; i < len(rows) && err == nil; i++ {
 		decoded[i], err = decode(rows[i])
 	}
-	return decoded, err
+	return protocol.RegistryAnswer{Rows: decoded, Registry: IDOf(generation), Continues: continuedBy(generation)}, err
 }
 
 // removeRowsOf is for dead recorders' spools that are all sent.
 func (r *Registrar) removeRowsOf(spools []uint64) error {
-	rows, err := r.list(r.ctx, "")
+	_, rows, err := r.list(r.ctx, "")
 	if err != nil {
 		return err
 	}

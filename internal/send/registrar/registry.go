@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -63,7 +64,18 @@ func decode(row Row) (protocol.Row, error) {
 	}, nil
 }
 
+// Continues is described in package recorder.
+const Continues = " continues "
+
 // IDOf is how the nodes know a generation.
 func IDOf(generation string) protocol.RegistryID {
-	return protocol.RegistryID(xxh3.HashString(generation) | 1)
+	name, _, _ := strings.Cut(generation, Continues)
+	return protocol.RegistryID(xxh3.HashString(name) | 1)
+}
+
+func continuedBy(generation string) (earlier []protocol.RegistryID) {
+	for _, name := range strings.Split(generation, Continues)[1:] {
+		earlier = append(earlier, IDOf(name))
+	}
+	return earlier
 }

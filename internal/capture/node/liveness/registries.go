@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -74,9 +75,37 @@ func (r *Roll) noteRead(read reading, began moment) {
 		if entry.seat.Registry != read.registry || !entry.isRegistry() || !entry.liesWithin(read.prefix) {
 			continue
 		}
-		r.awaitRegistry(entry)
-		entry.echoed(began, entry.last, nil)
-		r.awaited.update(entry)
-		entry.heard = time.Now().Add(began - entry.last)
+		r.noteReadFor(entry, began)
+	}
+}
+
+func (r *Roll) noteReadFor(entry *session, began moment) {
+	r.awaitRegistry(entry)
+	entry.echoed(began, entry.last, nil)
+	r.awaited.update(entry)
+	entry.heard = time.Now().Add(began - entry.last)
+}
+
+// noteContinued has that reading count for the generations that it continues. Its own entry stands for their
+// strangers from now on, so theirs are kept only while a recorder on the roll names them.
+func (r *Roll) noteContinued(read reading, began moment) {
+	earlier := r.relay.generationsOf(read)[1:]
+	var entries []*session
+	isNamed := map[protocol.Session]bool{}
+	for _, s := range r.sessions {
+		switch {
+		case !s.enrolled || !slices.Contains(earlier, s.seat.Registry):
+		case s.isRegistry() && s.liesWithin(read.prefix):
+			entries = append(entries, s)
+		case !s.isRegistry() && s.awaited():
+			isNamed[s.seat.RegistrySession()] = true
+		}
+	}
+	for _, entry := range entries {
+		if isNamed[entry.id] {
+			r.noteReadFor(entry, began)
+		} else if entry.awaited() {
+			r.advance(entry, entry.turn.Excuse(), r.now())
+		}
 	}
 }
