@@ -17,6 +17,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/report"
 )
 
@@ -195,10 +196,10 @@ func (a *Archivist) keep(ctx context.Context, split, old *Finding) (failure erro
 		KeepsakeID: protocol.KeepsakeID{Room: split.Room, Incident: fmt.Sprintf("%016x", xxh3.Hash(protocol.Encode(split.Incident)))},
 		Found:      split.Found.Unix(),
 	}
-	var proved proof
+	var proved ask.Proof
 	var oldFacts []byte
 	if old != nil {
-		label, proved.replicas, oldFacts = old.Kept.label, old.Kept.Replicas, encodeFacts(old, old.Kept.Replicas)
+		label, proved.Replicas, oldFacts = old.Kept.label, old.Kept.Replicas, encodeFacts(old, old.Kept.Replicas)
 	}
 	label.Cause = split.Group
 	caseLabel := label
@@ -208,18 +209,18 @@ func (a *Archivist) keep(ctx context.Context, split, old *Finding) (failure erro
 	wantsCase := !caseLabel.Lapsed(a.nodes.Map(), time.Now())
 	if !isProved || wantsCase && !old.Kept.HasCase() {
 		fresh, err := a.prove(ctx, split, wantsCase)
-		if fresh.replicas != nil {
+		if fresh.Replicas != nil {
 			proved = fresh
 		} else if !isProved {
 			return err
 		}
 		failure = err // the facts don't wait for a case
 	}
-	if proved.caseFile != nil {
-		failure = errors.Join(failure, a.nodes.Keep(ctx, caseLabel.With(proved.caseFile)))
+	if proved.Case != nil {
+		failure = errors.Join(failure, a.nodes.Keep(ctx, caseLabel.With(proved.Case)))
 	}
 	// Facts that are unchanged are sent again too, since only one node may have them.
-	newFacts := encodeFacts(split, proved.replicas)
+	newFacts := encodeFacts(split, proved.Replicas)
 	if !bytes.Equal(newFacts, oldFacts) {
 		label.Version++
 	}
