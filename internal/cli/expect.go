@@ -22,8 +22,9 @@ func newExpect(app *App) *cobra.Command {
 		Use:   "expect [--build B --path P {--for TIME | --withdraw}]",
 		Short: "Say that a build is meant to differ from others, so that nobody is paged for it",
 		Long: `Expect says that build B is meant to differ from others at P: a key and its fields,
-joined by dots, where * is any one part. Splits that this wholly explains are
-listed as expected, and aren't posted. Any other is, also in the same key.
+joined by dots, where * is any one part, or a path as reports print it, such as
+sheet:*.cells[].bold. Splits that this wholly explains are listed as expected,
+and aren't posted. Any other is, also in the same key.
 No verdict changes: bisect still names them.
 
 It holds for the records of the next TIME, and for earlier ones. Giving it again
@@ -81,7 +82,11 @@ func (c *expectCall) checkChange() error {
 	if c.named.Build == "" || c.named.Path == "" || (c.life > 0) == c.named.Withdrawn {
 		return usagef("give --build and --path, with either --for or --withdraw")
 	}
-	if err := cmp.Or(c.named.Validate(), expected.CheckPath(c.named.Path)); err != nil {
+	err := c.named.Validate()
+	if !c.named.Withdrawn { // whatever was taken can be withdrawn
+		err = cmp.Or(err, expected.CheckPath(c.named.Path))
+	}
+	if err != nil {
 		return usageError{err}
 	}
 	return nil

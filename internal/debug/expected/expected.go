@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,8 +17,15 @@ import (
 	"example.com/splitpoint/internal/format/canon"
 )
 
-// anyPart stands in a path for any one key, field or index.
+// anyPart stands in a path for any one key, field or index. At a part's end it stands for the rest of a name.
 const anyPart = "*"
+
+var (
+	// printedIndex is a list's item as reports write it. An empty one is any.
+	printedIndex = regexp.MustCompile(`\[(\d*)\]`)
+	// printedRemark is what reports add to a path, to say how a list differs.
+	printedRemark = regexp.MustCompile(` \((reordered|only in one|moved from \d+)\)$`)
+)
 
 // Rule says that a build is meant to differ from others at a path, and below it.
 type Rule struct {
@@ -31,6 +39,9 @@ func (r Rule) HasSameScope(other Rule) bool { return r.Build == other.Build && r
 
 // CheckPath fails for a path that is likely to be a slip.
 func CheckPath(path string) error {
+	if remark := printedRemark.FindString(path); remark != "" {
+		return fmt.Errorf("an expectation covers any difference at a path, so give it without %q", strings.TrimSpace(remark))
+	}
 	for part := range strings.SplitSeq(path, ".") {
 		if part == "" {
 			return errors.New("want a key and its fields, joined by dots, such as cards.*.edited")
@@ -80,11 +91,20 @@ type trail struct {
 }
 
 func (s Set) trails() []trail {
-	trails := make([]trail, len(s))
+	trails := make([]trail, 0, len(s))
 	for i := range s {
-		trails[i] = trail{rule: &s[i], rest: s[i].Path}
+		trails = append(trails, trail{rule: &s[i], rest: s[i].Path})
+		if strings.Contains(s[i].Path, "[") { // which may also be part of a name
+			dotted := printedIndex.ReplaceAllString(strings.ReplaceAll(s[i].Path, "[]", "."+anyPart), ".$1")
+			trails = append(trails, trail{rule: &s[i], rest: dotted})
+		}
 	}
 	return trails
+}
+
+func matches(part, name string) bool {
+	start, isOpen := strings.CutSuffix(part, anyPart)
+	return part == name || isOpen && strings.HasPrefix(name, start)
 }
 
 // step returns the trails that go on through a name. One that has dots may be one part of a path, or as many as it has.
@@ -92,7 +112,7 @@ func step(trails []trail, name string) []trail { return appendSteps(nil, trails,
 
 func appendSteps(next, trails []trail, name string) []trail {
 	for _, t := range trails {
-		if part, rest, more := strings.Cut(t.rest, "."); part == anyPart || part == name {
+		if part, rest, more := strings.Cut(t.rest, "."); matches(part, name) {
 			next = append(next, trail{t.rule, rest, !more})
 		}
 		if !strings.Contains(name, ".") {
@@ -109,7 +129,7 @@ func (t trail) appendThrough(next []trail, dotted string) []trail {
 		var piece string
 		piece, dotted, hasMore = strings.Cut(dotted, ".")
 		part, rest, more := strings.Cut(t.rest, ".")
-		if part != anyPart && part != piece {
+		if !matches(part, piece) {
 			return next
 		}
 		if t.rest, t.ended = rest, !more; part == anyPart && hasMore && more && !isFirst {

@@ -34,6 +34,12 @@ func TestExplain(t *testing.T) {
 		"by its index":              {"list.0", "list", `[1,2]`, `[1,3]`, false},
 		"a list in another order":   {"list.*.edited", "list", `[{"t":1},{"t":2}]`, `[{"t":2},{"t":1}]`, false},
 		"a list and an object":      {"list.0", "list", `[1]`, `{"0":1}`, false},
+		"a path as splits has it":   {"sheet:*.cells[].bold", "sheet:4", `{"cells":[{"t":1}]}`, `{"cells":[{"bold":false,"t":1}]}`, true},
+		"in another family of keys": {"sheet:*.cells[].bold", "form:4", `{"cells":[{"t":1}]}`, `{"cells":[{"bold":false,"t":1}]}`, false},
+		"a family's id with a dot":  {"user:*.seen", "user:kim@example.com", `{"t":1}`, `{"seen":1,"t":1}`, true},
+		"a path as a report has it": {"grid[1][0]", "grid", `[[1],[2]]`, `[[1],[3]]`, true},
+		"and another item":          {"grid[1][0]", "grid", `[[1],[2]]`, `[[4],[2]]`, false},
+		"a name with brackets":      {"k.a[0]", "k", `{"a[0]":1}`, `{"a[0]":2}`, true},
 		"a name that needs escapes": {`k.a"b`, "k", `{"a\"b":1}`, `{}`, true},
 	} {
 		rule, pair := Rule{Path: c.path}, Pair{c.key, []byte(c.x), []byte(c.y)}
@@ -53,4 +59,11 @@ func TestRulesExplainTogether(t *testing.T) {
 	_, alone := Set{{Path: "k.a"}}.Explain(pairs...)
 	first, together := Set{{Path: "k.b"}, {Path: "k.a"}}.Explain(pairs...)
 	Equal(t, "alone, together and the first", []any{alone, together, first.Path}, []any{false, true, "k.a"})
+}
+
+func TestAPathWithAReportsRemarkIsTurnedDown(t *testing.T) {
+	for _, path := range []string{"list:*.cards (reordered)", "cards[0] (only in one)", "cards[2] (moved from 0)"} {
+		Equal(t, path+" passes", CheckPath(path) == nil, false)
+	}
+	Check(CheckPath("sheet:*.cells[].bold"))
 }
