@@ -1,11 +1,13 @@
-# `expect` leaves no line in the access log (open)
+# `expect` leaves no line in the access log
 
 **Found by** a model tester of upkeep (Y23).
 
 **How it shows.** An expectation can silence a build's pages, and no node logs who made or withdrew it.
 
-**Cause,** by reading. Its call is marked as unlogged, and its handler notes no change.
+**Cause.** Its call is marked as unlogged, and its handler notes no change.
 
-**Tried.** Nothing yet.
+**Fix.** Each node that takes one logs `expect` or `withdraw`, with who asked, the build, the path, the prefix and the end.
 
-**Test.** The script `upkeep/expect-leaves-no-line-in-the-access-log`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Test.** `TestANodeLogsWhoMadeOrWithdrewAnExpectation`. It fails without the fix, and the script now passes.
+
+**Cost.** None.

@@ -34,6 +34,8 @@ const (
 	Seal     Action = "seal"
 	WriteOff Action = "write-off"
 	Propose  Action = "propose"
+	Expect   Action = "expect"
+	Withdraw Action = "withdraw"
 )
 
 // Visitor is who acts, and from where.

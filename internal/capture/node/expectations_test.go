@@ -3,6 +3,10 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -37,6 +41,24 @@ func TestAnExpectationOutlastsAPowerCutAndEveryDiskInTurn(t *testing.T) {
 			r.wipe(name)
 			r.awaitWhole()
 			r.expectExpectations(e)
+		}
+	})
+}
+
+func TestANodeLogsWhoMadeOrWithdrewAnExpectation(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		log := Must(os.Create(filepath.Join(t.TempDir(), "log")))
+		defer log.Close()
+		r.kill("n0")
+		r.hosts["n0"].log = slog.New(slog.NewTextHandler(log, nil))
+		r.start("n0")
+		e := anExpectation("v2")
+		Check(r.client(r.admin).PutExpectation(r.soon(), e))
+		e.Version, e.Withdrawn = 2, true
+		Check(r.client(r.admin).PutExpectation(r.soon(), e))
+		both := regexp.MustCompile(`who=admin .*action=expect build=v2 path=cards.\*.edited .*until=(?s:.*)who=admin .*action=withdraw build=v2`)
+		if lines := Must(os.ReadFile(log.Name())); !both.Match(lines) {
+			t.Errorf("its log:\n%s", lines)
 		}
 	})
 }

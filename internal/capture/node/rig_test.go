@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"runtime"
 	"slices"
@@ -54,6 +55,7 @@ type host struct {
 	wrap    func(vfs.FS) vfs.FS // if set, makes the disk faulty
 	memory  int64               // if set, less than is usual
 	dialled func(net.Conn)      // if set, is given each connection to it
+	log     *slog.Logger        // if set, gets its access log
 	full    atomic.Bool
 	stalled atomic.Bool
 	node    *node.Node // nil while down
@@ -148,7 +150,7 @@ func (r *rig) start(names ...string) {
 			h.witness = Must(vfs.NewMem().OpenReadWrite("witness", ""))
 		}
 		n := Must(node.Open(node.Options{Witness: h.witness, View: view, Dir: "data", FS: fs, Now: now, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
-		server := wire.NewServer(view, nil)
+		server := wire.NewServer(view, h.log)
 		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())
 		var serving sync.WaitGroup

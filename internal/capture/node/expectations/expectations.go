@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/meta"
@@ -68,6 +69,11 @@ func (k *Keeper) put(_ context.Context, from *wire.Session, e protocol.Expectati
 	}
 	if _, known := kept.Find(e); !known && len(kept) >= protocol.MaxExpectations {
 		return none, fmt.Errorf("the cluster keeps at most %d expectations, each for a retention past its end", protocol.MaxExpectations)
+	}
+	if e.Withdrawn {
+		from.NoteChange(trail.Withdraw, "build", e.Build, "path", e.Path, "prefix", string(e.Prefix))
+	} else {
+		from.NoteChange(trail.Expect, "build", e.Build, "path", e.Path, "prefix", string(e.Prefix), "until", time.Unix(e.Until, 0).UTC())
 	}
 	return none, meta.Save(k.store, meta.Expectations, kept.With(e))
 }
