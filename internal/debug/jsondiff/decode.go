@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"regexp"
 
 	"example.com/splitpoint/internal/format/canon"
 )
@@ -56,8 +55,3 @@ func (d decoder) value() any {
 	}
 	return token
 }
-
-var programmersName = regexp.MustCompile(`^[$@]?[A-Za-z_]{1,32}[0-9]?$`)
-
-// IsProgrammersName reports whether a field's name is unlikely to be data, as an id or an address is. Masking shows no other.
-func IsProgrammersName(name string) bool { return programmersName.MatchString(name) }

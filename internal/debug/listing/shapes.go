@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -16,13 +15,6 @@ import (
 const (
 	maxShapeFields = 12
 	maxShapeDepth  = 3
-)
-
-var (
-	// operationFields are where payloads usually say what they do, the likeliest first.
-	operationFields = []string{"op", "operation", "action", "cmd", "command", "method", "type", "_type", "kind", "event", "t"}
-	// An operation's word has no digit but at its end, which sets names in a program apart from most ids.
-	word = regexp.MustCompile(`^[$@]?[A-Za-z_][A-Za-z_./:-]{0,39}[0-9]?$`)
 )
 
 // payloadShapes describes the payloads in an order of its own, since which came first says nothing of the bug.
@@ -73,11 +65,8 @@ func valueShape(value any, depth int) (shape string, hasOperation bool) {
 // objectShape looks inside a field only for want of an operation, since values may have any form.
 func objectShape(object map[string]any, depth int) (shape string, hasOperation bool) {
 	details := map[string]string{}
-	for _, name := range operationFields {
-		if text, _ := object[name].(string); word.MatchString(text) {
-			details[name] = ":" + text
-			break
-		}
+	if name, word := jsondiff.Operation(object); name != "" {
+		details[name] = ":" + word
 	}
 	var fields []string
 	for _, name := range slices.Sorted(maps.Keys(object)) {

@@ -12,10 +12,17 @@ import (
 	"example.com/splitpoint/internal/debug/jsondiff"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/sweep"
 )
 
 // masked returns a copy of an answer that has only what may be shown, with shapes in the place of captured JSON.
-func masked[T any](found T) T { return newMasker().copy(reflect.ValueOf(found)).Interface().(T) }
+func masked[T any](found T) T {
+	known := names{map[string]bool{}, map[string]bool{}}
+	reader := newMasker(known)
+	reader.learns = true
+	reader.copy(reflect.ValueOf(found)) // a name shows everywhere in an answer, or nowhere
+	return newMasker(known).copy(reflect.ValueOf(found)).Interface().(T)
+}
 
 // masker numbers each distinct string, number and boolean, so that values which were equal still are, and no others.
 // The numbers go by order of appearance in one answer. A digest would let a reader test guesses.
@@ -23,9 +30,13 @@ type masker struct {
 	labels map[any]string
 	counts map[string]int        // by kind
 	copies map[any]reflect.Value // by pointer
+	names  names
+	learns bool // it only reads the values, for names
 }
 
-func newMasker() masker { return masker{map[any]string{}, map[string]int{}, map[any]reflect.Value{}} }
+func newMasker(known names) masker {
+	return masker{labels: map[any]string{}, counts: map[string]int{}, copies: map[any]reflect.Value{}, names: known}
+}
 
 func (m masker) copy(v reflect.Value) reflect.Value {
 	to := reflect.New(v.Type()).Elem()
@@ -69,27 +80,36 @@ func (m masker) copyFields(to, from reflect.Value) {
 		return
 	}
 	if from.Type() == reflect.TypeFor[difference]() { // each key has numbers of its own
-		m = newMasker()
+		m.labels, m.counts = map[any]string{}, map[string]int{}
 	}
-	names := strings.Fields(list)
+	allowed := strings.Fields(list)
 	to.Set(from)
 	for field, value := range to.Fields() {
-		if slices.Contains(names, field.Name) {
+		if slices.Contains(allowed, field.Name) {
 			value.Set(m.copy(value))
 		} else if field.IsExported() {
 			value.SetZero()
 		}
 	}
-	fillInMasked(to.Addr().Interface())
+	if !m.learns {
+		m.fillIn(to.Addr().Interface())
+	}
 }
 
-// fillInMasked gives a masked struct the paths that fit its values as they are shown.
-func fillInMasked(pointer any) {
+// fillIn gives a masked struct the paths and shapes that fit the values as they are shown.
+func (m masker) fillIn(pointer any) {
 	switch part := pointer.(type) {
 	case *render.Verdict:
 		part.Masked = true
 	case *report.Circumstances:
+		part.PathShapes = m.names.inPaths(part.PathShapes)
 		part.Paths = part.PathShapes
+	case *report.Evidence:
+		part.Shape = m.names.inPayloads(part.Shape)
+	case *sweep.Cause:
+		if part.Payload = m.names.inPayloads(part.Payload); !part.Expected { // whose path an operator wrote
+			part.Paths = m.names.inPaths(part.Paths)
+		}
 	case *report.Value:
 		part.Paths = jsondiff.AlignedPaths(part.Key, part.Expected, part.Actual)
 	case *difference:
@@ -104,6 +124,10 @@ func (m masker) maskJSON(captured []byte) []byte {
 	}
 	var masked bytes.Buffer
 	value, err := jsondiff.Decode(captured)
+	if m.learns {
+		m.names.learn(value)
+		return nil
+	}
 	if err != nil || render.JSON(&masked, m.shape(value)) != nil {
 		return []byte(`"<unreadable>"`)
 	}
@@ -116,7 +140,7 @@ func (m masker) shape(value any) any {
 		masked := map[string]any{}
 		for _, name := range slices.Sorted(maps.Keys(value)) {
 			shown := name
-			if !jsondiff.IsProgrammersName(name) {
+			if !m.names.shows(name) {
 				shown = m.label("string", name)
 			}
 			masked[shown] = m.shape(value[name])

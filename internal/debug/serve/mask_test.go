@@ -12,6 +12,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/jsondiff"
+	"example.com/splitpoint/internal/debug/sweep"
 )
 
 func FuzzMaskLeavesOnlyShapesAndKeepsDifferences(f *testing.F) {
@@ -34,6 +35,32 @@ func FuzzMaskLeavesOnlyShapesAndKeepsDifferences(f *testing.F) {
 		Equal(t, "no path changed", changes == 0, equal)
 		Equal(t, "changed paths once masked", len(jsondiff.ChangedPaths("k", values[0], values[1])), changes)
 	})
+}
+
+func TestANameShowsOnlyIfTheAnswerProvesItARecords(t *testing.T) {
+	for values, want := range map[string]string{
+		`{"title":"x","votes":1}`:                    "title votes",
+		`{"alice":"1A","bob":null}`:                  "",
+		`{"alice":{"seat":"1A","paid":true}}`:        "paid seat",
+		`{"op":"seat","name":"kim","seat":"1A"}`:     "name op seat",
+		`[{"alice":1,"bob":"x"},"alice"]`:            "bob",
+		`[{"title":"x"},{"title":"y","votes":null}]`: "",
+		`[{"title":"x"},{"title":"y","votes":0}]`:    "title title votes",
+	} {
+		var shows []string
+		for _, name := range regexp.MustCompile(`"(\w+)":`).FindAllSubmatch(masked(json.RawMessage(values)), -1) {
+			shows = append(shows, string(name[1]))
+		}
+		Equal(t, values, strings.Join(shows, " "), want)
+	}
+}
+
+func TestARowsShapesKeepOnlyTheirOperationsAndKeys(t *testing.T) {
+	row := masked(sweep.Cause{
+		Payload: "{alice,bob,op:cards/add,...} and {maria:[{n,type:set}]} and number", Paths: []string{"seats.alice", "seats.bob", "list:*.maria[] (reordered)"},
+	})
+	Equal(t, "payloads", row.Payload, "{...,op:cards/add,...} and {...:[{...,type:set}]} and number")
+	Equal(t, "paths", row.Paths, []string{"seats.*", "list:*.*[] (reordered)"})
 }
 
 func TestANewFieldIsHiddenUntilItIsAllowed(t *testing.T) {

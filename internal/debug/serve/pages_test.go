@@ -125,8 +125,7 @@ func TestADiffNamesOnlyTheItemThatAListLacks(t *testing.T) {
 	}
 }
 
-func TestOpenBugMaskingHidesNamesThatAreAMapsKeys(t *testing.T) {
-	OpenBug(t, "masking-shows-names-that-are-a-maps-keys")
+func TestMaskingHidesNamesThatAreAMapsKeys(t *testing.T) {
 	line := func(replica, seat string) string {
 		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"restore":{"cut":{},"state":{"seats":{"alice_smith":%q}}}}`+"\n", replica, seat)
 	}
