@@ -30,6 +30,7 @@ drift's changed paths, with the servers at fault and a room to start from. It sa
 which tags all the wrong replicas of a group share, such as arch=arm64. Then it
 lists the newest splits, the replicas that have been behind for minutes, and the
 rooms that can't be swept.
+A suspect that is posted has a row of the kind suspect, and in JSON is under "suspects".
 Splits that 'splitpoint expect' explains come last, one for each room and expectation.
 With ROOM it lists the first split of each of that room's incidents, earliest first.
 A proved incident stays listed for 90 days, without its keys once its records expire.
@@ -75,7 +76,7 @@ of the other rooms.`,
 		if asJSON {
 			err = render.JSON(app.Stdout, summary)
 		} else {
-			err = printSplits(app.Stdout, summary, all || room != "", room == "")
+			err = printSplits(app.Stdout, summary.WithSuspects(room == ""), all || room != "", room == "")
 		}
 		if err != nil {
 			return err
@@ -154,6 +155,9 @@ func (app *App) explainSweepers(summary sweep.Summary) error {
 		expected := ""
 		if count := summary.CountExpected(); count > 0 {
 			expected = fmt.Sprintf(", %s of them expected", comma(count))
+		}
+		if len(summary.Suspects) > 0 {
+			expected += ", and " + render.Count(len(summary.Suspects), "suspect")
 		}
 		fmt.Fprintf(app.Stderr, "%s in %s%s; %s at work, %v behind.\n", render.Count(len(summary.Splits), "split"),
 			render.Count(summary.CountRooms(), "room"), expected, render.Count(len(summary.Sweepers), "sweeper"), slowest.Lag.Round(time.Second))

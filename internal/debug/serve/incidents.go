@@ -54,6 +54,7 @@ func (s *Server) incidents(r *http.Request) (answer, error) {
 	if isCached && s.Annals != nil && s.Annals.MayShowErased(r.Context(), all) {
 		all, err = s.keeper.get(r.Context(), 0)
 	}
+	all = all.WithSuspects(true)
 	// White space around a name came with a paste, unless some incident has it too.
 	for name, field := range map[string]*string{"prefix": &filter.Prefix, "build": &filter.Build} {
 		if bare := *field; given.Get(name) != bare {

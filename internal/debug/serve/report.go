@@ -44,6 +44,7 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.Annals.NameSuspect(r.Context(), found.Verdict)
 	if pinned := found.pinned(); !wantsJSON(r) && !pinned.AsOf.Equal(q.AsOf) {
 		return elsewhere(pinned.Call().Address()), nil
 	}

@@ -43,7 +43,7 @@ func (s *Sweeper) queue(f *file) {
 		old[p.Incident] = p
 	}
 	f.unposted, f.alerts = nil, f.ledger.alerts()
-	for _, split := range slices.Concat(f.ledger.owed(f.Splits), f.Splits, f.suspects) {
+	for _, split := range slices.Concat(f.ledger.owed(f.Splits), f.Splits, f.unproved) {
 		e := f.ledger.entries[split.Incident]
 		if !s.options.Delivery.enabled() || e == nil || e.Announced {
 			continue

@@ -32,7 +32,7 @@ type file struct {
 
 	// Sweeper.mu guards the rest.
 	Report
-	suspects []Finding // at most one
+	unproved []Finding // the present suspect, if there is one, as its ledger knows it
 	delisted []Finding // until the nodes have taken their ends
 	unposted []*posting
 	alerts   []*Finding // as they were posted; never changed
@@ -163,7 +163,8 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept visit.Swept
 	if s.status.NewSplits += uint64(len(fresh)); err != nil {
 		return err
 	}
-	f.Splits, f.suspects, f.unread = found[:proved:proved], found[proved:], false
+	f.Splits, f.unproved, f.unread = found[:proved:proved], found[proved:], false
+	f.Suspects = f.ledger.suspects(f.unproved)
 	if reach != partly {
 		// Only one listing tells of a mended split, so that waits here until the nodes have it.
 		waiting := slices.DeleteFunc(slices.Clone(f.delisted), func(was Finding) bool { return !was.mended })
@@ -244,7 +245,7 @@ func (s *Sweeper) fileCondition(r *room, swept visit.Swept, now time.Time) (revi
 		}
 		f.stale = false
 		explained := expectedOf(r.name, swept.Listing, f.Expected, now)
-		f.Report = Report{Splits: f.Splits, Expected: explained, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained, Unwatched: swept.Unwatched}
+		f.Report = Report{Splits: f.Splits, Expected: explained, Suspects: f.Suspects, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained, Unwatched: swept.Unwatched}
 		if s.publish(f); f.answers && !swept.Behind {
 			f.answers = false
 			s.issue(f, f.notice.Report)

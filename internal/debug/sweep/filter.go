@@ -72,7 +72,7 @@ func (f Filter) Apply(s Summary) Summary {
 	if s.all != nil {
 		s.Sweepers = s.sweepersOf(f.Prefix)
 	}
-	s.Splits = keep(s.Splits, f.picks)
+	s.Splits, s.Suspects = keep(s.Splits, f.picks), keep(s.Suspects, f.picks)
 	s.Groups = groupsOf(s.Splits)
 	s.Behind = keep(s.Behind, func(l *Laggard) bool { return f.picksRoom(&l.Room) })
 	s.Failing = keep(s.Failing, func(failure *Failure) bool { return f.picksRoom(&failure.Room) })

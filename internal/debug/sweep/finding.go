@@ -19,6 +19,7 @@ import (
 type Report struct {
 	Splits       []Finding // in order of rank
 	Expected     []Finding `cbor:",omitempty"` // the first split that each expectation explains
+	Suspects     []Finding `cbor:",omitempty"` // as they are posted: the present one, and those whose alerts still fire
 	Behind       []Laggard
 	WrongReducer bool
 	Failure      string // why it can't be swept
@@ -28,7 +29,7 @@ type Report struct {
 }
 
 func (r Report) empty() bool {
-	return len(r.Splits)+len(r.Expected)+len(r.Behind) == 0 && !r.WrongReducer && r.Failure == "" && r.Unexplained == "" && r.Unwatched == ""
+	return len(r.Splits)+len(r.Expected)+len(r.Suspects)+len(r.Behind) == 0 && !r.WrongReducer && r.Failure == "" && r.Unexplained == "" && r.Unwatched == ""
 }
 
 // Laggard is a replica that has lacked an event for minutes.
@@ -57,7 +58,7 @@ type Finding struct {
 	LastSoundCheck *report.SoundCheck `json:"last_sound_check,omitempty"`
 	// Unlisted counts the room's other incidents, for which its list has no place. They get no post.
 	Unlisted int `json:"unlisted,omitempty"`
-	// Suspect is set if it isn't proved. It is then posted, but is in no Report.
+	// Suspect is set if it isn't proved.
 	Suspect *Suspicion `json:"suspect,omitempty"`
 	// FiresUntil is when its alert resolves. It is zero while that has no end.
 	FiresUntil time.Time `cbor:"fires_until,omitzero" json:"-"`

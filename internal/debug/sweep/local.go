@@ -52,6 +52,11 @@ func (l *Local) report(ctx context.Context, room string) Report {
 		split.Found, split.Unlisted = split.Time, swept.Unlisted
 		report.Splits = split.addTo(report.Splits)
 	}
+	if swept.Suspect != nil {
+		suspect := suspectOf(room, swept.Suspect).asPosted()
+		suspect.Found = suspect.Time
+		report.Suspects = []Finding{suspect}
+	}
 	for _, b := range swept.Lagging[:min(len(swept.Lagging), maxLaggards)] {
 		if time.Since(b.Since) >= behindAfter {
 			report.Behind = append(report.Behind, Laggard{room, b.Replica, b.First.String(), b.Events, b.Since})

@@ -59,8 +59,10 @@ type notice struct {
 func (n notice) withoutContent() notice {
 	var report Report
 	if n.bare = true; protocol.Decode(n.Report, &report) == nil {
-		for i := range report.Splits {
-			report.Splits[i] = *report.Splits[i].withoutContent()
+		for _, findings := range [][]Finding{report.Splits, report.Suspects} {
+			for i := range findings {
+				findings[i] = *findings[i].withoutContent()
+			}
 		}
 		n.Report = protocol.Encode(report)
 	}

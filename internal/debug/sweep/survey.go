@@ -26,6 +26,7 @@ import (
 //     `unlisted`. `KIND` gives both readings where there are two, and `HEALED` may be `unknown`. An event
 //     that a live replica seems to have skipped is listed once it has been missing for 10 seconds, on its
 //     recorder's word. Names of keys and builds are cut at 256 bytes.
+//   - Suspects: those that are posted, each with its post's event and group, while the room has it or its alert fires.
 //   - Replicas behind: those in use that have lacked an event for two minutes, at most 64 in a room. A lost
 //     message looks just like this. One that has left the room isn't listed, if its log is sealed, or is
 //     closed and ends with a `check` from before it had lacked the event for a minute.
@@ -47,10 +48,11 @@ const stragglerWait = 100 * time.Millisecond
 
 // Summary is what the sweepers have found, and how far they have got.
 type Summary struct {
-	Groups       []Group   `json:"groups"`        // largest first
-	Splits       []Finding `json:"splits"`        // newest first; in a survey of one room, in order of rank
-	Behind       []Laggard `json:"behind"`        // longest first
-	WrongReducer []string  `json:"wrong_reducer"` // rooms
+	Groups       []Group   `json:"groups"`             // largest first
+	Splits       []Finding `json:"splits"`             // newest first; in a survey of one room, in order of rank
+	Suspects     []Finding `json:"suspects,omitempty"` // in no group, until WithSuspects
+	Behind       []Laggard `json:"behind"`             // longest first
+	WrongReducer []string  `json:"wrong_reducer"`      // rooms
 	Failing      []Failure `json:"failing"`
 	Sweepers     []Status  `json:"sweepers"` // those at work, by name
 	// Expectations are the cluster's, as far as the nodes that answered know them.
@@ -126,7 +128,7 @@ func summarize(notices map[subject]notice, sweepers map[string]narrowSweeper, ne
 			return Summary{}, fmt.Errorf("the report on room %q: %w", room, err)
 		}
 		s.Splits, s.Behind = append(append(s.Splits, report.Splits...), report.Expected...), append(s.Behind, report.Behind...)
-		if report.WrongReducer {
+		if s.Suspects = append(s.Suspects, report.Suspects...); report.WrongReducer {
 			s.WrongReducer = append(s.WrongReducer, room)
 		}
 		if why := cmp.Or(report.Failure, report.Unexplained, report.Unwatched); why != "" {
@@ -168,6 +170,9 @@ func jointReport(notices []notice) (joint Report, _ error) {
 		})...)
 		if len(joint.Expected) == 0 {
 			joint.Expected = r.Expected
+		}
+		if len(joint.Suspects) == 0 {
+			joint.Suspects = r.Suspects
 		}
 		if len(joint.Behind) == 0 {
 			joint.Behind = r.Behind

@@ -3,6 +3,7 @@ package sweep
 import (
 	"encoding/json"
 	"errors"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -114,4 +116,49 @@ func TestASplitThatIsDoubtedWhileTheWebhookIsDownIsPostedAsASuspect(t *testing.T
 		defer w.mu.Unlock()
 		Equal(t, "its kind", w.posts[0][0].Kind, suspected)
 	})
+}
+
+func TestASuspectHasARowForAsLongAsItsAlertFires(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.alertmanagers = []Receiver{w.receive}
+		w.startSweeper()
+		rows := func() (events string) {
+			for _, row := range (Filter{Group: w.firstPost().Group}).Apply(w.survey()).WithSuspects(true).Splits {
+				events += string(row.Kind) + " " + row.ID + ";"
+			}
+			return events
+		}
+		w.finds(suspectedSkip(1))
+		Equal(t, "rows of its group", rows(), "suspect x:1;")
+		w.finds(suspectedSkip(2))
+		Equal(t, "once the room has another, which gets no post", rows(), "suspect x:1;suspect x:2;")
+		w.finds(verdict.Listing{})
+		Equal(t, "once the replicas are equal", rows(), "suspect x:1;")
+		time.Sleep(leastAlertFor + refreshEvery + promise)
+		Equal(t, "once its alert has resolved", rows(), "")
+		w.finds(suspectedSkip(3))
+		w.finds(provedSkip(3))
+		Equal(t, "once it is proved", rows(), "skipped x:3;")
+	})
+}
+
+func TestTheSuspectThatWasAskedForLeads(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		w.finds(suspectedSkip(2))
+		proved := &report.Report{Room: "r", Outcome: report.Split, Culprit: provedSkip(1).Splits[0]}
+		v := &render.Verdict{Report: proved, Asked: new(w.firstPost()).Name()}
+		w.survey().nameSuspect(v)
+		var text strings.Builder
+		Check(v.Text(&text))
+		if !regexp.MustCompile(`^[^\n]*x:2@\w+ is a suspect(?s:.*)kind skipped there, on replica b(?s:.*)earliest split(?s:.*)x:1`).MatchString(text.String()) {
+			t.Error(text.String())
+		}
+	})
+}
+
+func (w *world) firstPost() Finding {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.posts[0][0]
 }
