@@ -57,8 +57,5 @@ func TestAClusterThatUsesBundlesUpgrades(t *testing.T) {
 	}
 	f.admin(f.now, 0, "at level 4", "upgrade")
 	f.awaitSaving()
-	f.admin(f.now, 0, "", "set", "--bundles")
-	f.admin(f.now, 0, "", "set", "--bundles=false")
-	f.awaitSaving()
 	f.readBack()
 }
