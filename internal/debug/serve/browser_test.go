@@ -37,6 +37,8 @@ const faults = `[
 	/ZgotmplZ|NaN/.test(document.documentElement.outerHTML) && "a value was mangled",
 	[...document.querySelectorAll("input:not([type=hidden])")].some(e => !e.labels.length && !e.ariaLabel) && "a field has no label",
 	[...document.querySelectorAll("code, h1, .list th a")].some(e => e.checkVisibility() && e.textContent.includes("  ") && !e.innerText.includes("  ")) && "a run of spaces reads as one",
+	[...document.querySelectorAll(".values:not(.list) td")].some(e => e.offsetWidth < 80) && "a value's column is too narrow to read",
+	[...document.querySelectorAll("code")].some(e => getComputedStyle(e).unicodeBidi != "isolate") && "captured text may reorder its sentence",
 	[...document.querySelectorAll(".probes th, .probes .result, [data-label=Kind]")].some(e => {
 		const word = new Range(), text = e.firstChild
 		return text && (word.setStart(text, 0), word.setEnd(text, text.data.search(/\W|$/)), word.getClientRects().length > 1)

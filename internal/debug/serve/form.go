@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/format/source"
@@ -36,6 +37,18 @@ func trimmed(params url.Values) url.Values {
 		}
 	}
 	return bare
+}
+
+// respellTimes turns each time that is given as the pages print it into RFC 3339, and reports whether there was any.
+func respellTimes(params url.Values) (found bool) {
+	for _, name := range []string{"since", "until", "around", "as-of", "at"} {
+		for i, text := range params[name] {
+			if t, err := time.Parse(time.DateTime, strings.TrimSuffix(strings.TrimSpace(text), " UTC")); err == nil {
+				params[name][i], found = t.Format(time.RFC3339Nano), true
+			}
+		}
+	}
+	return found
 }
 
 // withoutEmpty leaves out the fields that a form sends though nothing was typed in them.

@@ -27,9 +27,10 @@ const incidentsPageParam, othersPageParam = "page", "others"
 // incidentList is the answer of splits.
 type incidentList struct {
 	sweep.Summary
-	params url.Values     // those that aren't empty
-	pages  map[string]int // their numbers, from 1, by parameter
-	links  sweep.Pointers
+	params   url.Values     // those that aren't empty
+	pages    map[string]int // their numbers, from 1, by parameter
+	links    sweep.Pointers
+	expected []expectation // no filter narrows them
 }
 
 func (s *Server) incidents(r *http.Request) (answer, error) {
@@ -65,7 +66,7 @@ func (s *Server) incidents(r *http.Request) (answer, error) {
 			}
 		}
 	}
-	list.Summary = filter.Apply(all)
+	list.Summary, list.expected = filter.Apply(all), expectationsOf(all)
 	return list, err
 }
 
@@ -164,10 +165,11 @@ type expectation struct {
 type healing struct{ Unhealed, Unknown int }
 
 func (h *healing) count(split *sweep.Finding) {
-	switch split.Healed {
-	case report.Unhealed:
+	switch {
+	case split.Expected: // or it would raise the alarm
+	case split.Healed == report.Unhealed:
 		h.Unhealed++
-	case report.HealingUnknown:
+	case split.Healed == report.HealingUnknown:
 		h.Unknown++
 	}
 }
@@ -187,12 +189,10 @@ type otherRoom struct {
 func (l incidentList) page(*http.Request) (view, error) {
 	page := incidentsPage{
 		filterForm: l.form(), Caveats: l.Caveats(), Total: len(l.Splits), Rooms: l.CountRooms(), CauseCount: len(l.Groups),
-		Expected: l.CountExpected(), Expectations: l.expectations(),
+		Expected: l.CountExpected(), Expectations: l.expected,
 	}
 	for i := range l.Splits {
-		if !l.Splits[i].Expected { // or they would raise the alarm
-			page.count(&l.Splits[i])
-		}
+		page.count(&l.Splits[i])
 	}
 	groups := l.Groups[:min(len(l.Groups), mostCauses)]
 	drawn := chartOf(groups, l.Splits)
@@ -224,15 +224,15 @@ func turnTo[Row any](l incidentList, param string, rows []Row, onAPage int) exce
 	return e
 }
 
-func (l incidentList) expectations() (list []expectation) {
-	for _, e := range l.Expectations {
-		rooms := 0
-		for _, g := range l.Groups {
-			if g.Expected && g.Build == e.Build && g.Paths[0] == e.Path {
-				rooms += g.Rooms
+func expectationsOf(all sweep.Summary) (list []expectation) {
+	for _, e := range all.Expectations {
+		rooms := map[string]bool{}
+		for i := range all.Splits {
+			if f := &all.Splits[i]; f.Expected && f.Build == e.Build && f.Paths[0] == e.Path && e.Prefix.Covers(f.Room) {
+				rooms[f.Room] = true
 			}
 		}
-		list = append(list, expectation{e, rooms})
+		list = append(list, expectation{e, len(rooms)})
 	}
 	return list
 }

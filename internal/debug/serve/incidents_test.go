@@ -1,14 +1,20 @@
 package serve
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/expected"
+	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/rulebook"
 	"example.com/splitpoint/internal/debug/sweep"
 )
 
@@ -71,4 +77,18 @@ func TestTheOtherRoomsComeInPagesToo(t *testing.T) {
 		}
 	}
 	Equal(t, "shown", shown, list.WrongReducer)
+}
+
+func TestExpectedSplitsAreCountedAlikeEverywhere(t *testing.T) {
+	rule := rulebook.Expectation{Rule: expected.Rule{Build: "v3", Path: "k"}}
+	cause := sweep.Cause{Group: "g", Build: "v3", Paths: []string{"k"}, Expected: true}
+	all := sweep.Summary{Expectations: []rulebook.Expectation{rule}}
+	for _, room := range []string{"a", "b"} {
+		all.Splits = append(all.Splits, sweep.Finding{Room: room, Cause: cause, Healed: report.Unhealed, Time: noon})
+	}
+	s := &Server{keeper: newKeeper(func(context.Context) (sweep.Summary, error) { return all, nil })}
+	go s.keeper.run(t.Context())
+	page := Must(Must(s.incidents(httptest.NewRequest(http.MethodGet, "/?prefix=a", nil))).(incidentList).page(nil)).Data.(incidentsPage)
+	Equal(t, "unhealed, in all and of its cause", []int{page.Unhealed, page.Causes[0].Unhealed}, []int{0, 0})
+	Equal(t, "the expectation's rooms, whatever the filter", page.Expectations[0].Rooms, 2)
 }

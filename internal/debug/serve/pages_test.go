@@ -3,6 +3,7 @@ package serve_test
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -131,4 +132,21 @@ func TestMaskingHidesNamesThatAreAMapsKeys(t *testing.T) {
 	}
 	s := startServe(t, "--local", recorded(t, line("a", "1A")+line("b", "9Z")), "--mask-values")
 	Equal(t, "the name shows", strings.Contains(s.get("api/v1/diff?room=r&replica=a&replica=b", http.StatusOK, "seats"), "alice_smith"), false)
+}
+
+func TestAFormTakesATimeAsThePagesPrintIt(t *testing.T) {
+	s := startServe(t, "--local", examples(t))
+	s.get("api/v1/bisect?room=doc-42&since="+url.QueryEscape("2001-02-03 04:05:06 UTC"), http.StatusOK, `"since":"2001-02-03T04:05:06Z"`)
+	s.get("./?since="+url.QueryEscape(" 2001-02-03 04:05:06"), http.StatusOK, "doc-42")
+	s.get("./?unhealed=perhaps", http.StatusBadRequest, "want true or false")
+}
+
+func TestARepeatIsNotShownAsSound(t *testing.T) {
+	line := func(pos, before int) string {
+		const add = `{"room":"r","replica":"a","pos":%d,"id":"x:1","parents":[],"payload":{"op":"add","key":"n","n":1},"before":{"n":{"count":%d}},"after":{"n":{"count":%d}}}`
+		return fmt.Sprintf(add+"\n", pos, before, before+1)
+	}
+	opening := `{"room":"r","replica":"a","pos":1,"restore":{"cut":{},"state":{"n":{"count":0}}}}` + "\n"
+	page := startServe(t, "--local", recorded(t, opening+line(2, 0)+line(3, 1))).get("show?room=r&event=x:1", http.StatusOK, `"pill no">applied again`)
+	Equal(t, "sound applications", strings.Count(page, "as the reducer gives"), 1)
 }

@@ -154,9 +154,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if onAdmission, has := r.Context().Value(onAdmissionKey{}).(func()); has {
 		onAdmission()
 	}
-	if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // URL.Query would drop the broken part, and so ask another question
+	params, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil { // URL.Query would drop the broken part, and so ask another question
 		s.fail(w, r, ask.WrongCallf("the address is malformed: %w", err))
 		return
+	}
+	if respellTimes(params) {
+		r = r.Clone(r.Context())
+		r.URL.RawQuery = params.Encode()
 	}
 	ctx := context.WithValue(r.Context(), visitorKey{}, trail.Visitor{Name: who, Addr: r.RemoteAddr})
 	ctx, cancel := context.WithTimeoutCause(ctx, s.Timeout, tooSlow(s.Timeout))

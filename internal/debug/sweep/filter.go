@@ -3,7 +3,6 @@ package sweep
 import (
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -34,7 +33,7 @@ func (f *Filter) Fields() []FilterField {
 		{Name: "since", Usage: "only splits from `TIME` on: an RFC 3339 time, or an age such as 24h", Set: setter(&f.Since, parseMoment)},
 		{Name: "until", Usage: "only splits up to `TIME`", Set: setter(&f.Until, parseMoment)},
 		{Name: "group", Usage: "only splits of the cause with this `DIGEST`, as in an alert's labels", Set: setter(&f.Group, asIs)},
-		{Name: "unhealed", Usage: "only splits that aren't known to have healed", IsSwitch: true, Set: setter(&f.Unhealed, strconv.ParseBool)},
+		{Name: "unhealed", Usage: "only splits that aren't known to have healed", IsSwitch: true, Set: setter(&f.Unhealed, ask.ParseToggle)},
 	}
 }
 

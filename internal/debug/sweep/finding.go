@@ -275,8 +275,13 @@ type Tally struct {
 func groupsOf(findings []Finding) []Group {
 	groups := []Group{}
 	for _, members := range partition(findings, func(f Finding) string { return f.Group }) {
-		g := Group{Kind: members[0].Kind, Cause: members[0].Cause, Tally: tallyOf(members)}
-		g.Readings, g.Builds, g.Tags = readingsOf(members), buildsOf(members), sharedTags(members)
+		// The nodes keep no shapes and no tags.
+		described := slices.DeleteFunc(slices.Clone(members), func(f Finding) bool { return f.Kept != nil && (f.Kept.Past || f.Kept.unfollowed) })
+		if len(described) == 0 {
+			described = members
+		}
+		g := Group{Kind: members[0].Kind, Cause: described[0].Cause, Tally: tallyOf(members)}
+		g.Readings, g.Builds, g.Tags = readingsOf(members), buildsOf(members), sharedTags(described)
 		for replica, blaming := range partition(members, func(f Finding) string { return f.Replica }) {
 			g.Servers = append(g.Servers, Server{replica, tallyOf(blaming)})
 		}

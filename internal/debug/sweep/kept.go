@@ -162,7 +162,7 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 	summary.Expectations = rulebook.InForce(stored, now)
 	past := summary.sortOutUnlisted(markKept(summary.Splits, kept), a.nodes.Map().Retention)
 	markExpected(past, summary.Expectations)
-	all := append(summary.Splits, past...) // a group has the payload's shape if its first finding has
+	all := append(summary.Splits, past...)
 	summary.Groups, summary.PastIncomplete, summary.erasures = groupsOf(all), !whole, erasures
 	if room == "" {
 		slices.SortStableFunc(all, byFinding)

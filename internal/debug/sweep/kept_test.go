@@ -92,3 +92,11 @@ func TestAnExpectationOnlyMarksAKeptIncident(t *testing.T) {
 		}
 	}
 }
+
+func TestACauseKeepsItsShapeAndTagsOnceOneOfItsIncidentsHasExpired(t *testing.T) {
+	past := Finding{Cause: Cause{Group: "g"}, Kept: &Kept{Past: true}}
+	listed := Finding{Cause: Cause{Group: "g", Payload: "{op:add}", Tags: map[string]string{"arch": "arm64"}}}
+	for _, findings := range [][]Finding{{past, listed}, {listed, past}} {
+		Equal(t, "its cause", groupsOf(findings)[0].Cause, listed.Cause)
+	}
+}
