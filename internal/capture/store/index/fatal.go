@@ -1,13 +1,9 @@
 package index
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"example.com/splitpoint/internal/capture/store/health"
 )
 
 // pebbleLogger takes what Pebble logs.
@@ -21,18 +17,9 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 
 // Fatalf fails the store. Pebble expects it to end the process, and otherwise carries on: after a failed
 // commit or a broken invariant its calls report success. So the index is then used no more.
-// A failure to begin a new manifest is the exception. It leaves reads sound, and a full disk must stay readable.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	err := l.index.health.Fail(fmt.Errorf(format, args...))
-	if !slices.ContainsFunc(args, isFailedWrite) {
-		l.index.broken.Store(&err)
-	}
-}
-
-// isFailedWrite reports whether Pebble passes on an error that guardedFS gave it for a change to the disk.
-func isFailedWrite(arg any) bool {
-	err, ok := arg.(error)
-	return ok && errors.Is(err, health.ErrFailed)
+	l.index.broken.Store(&err)
 }
 
 // checked returns the error of a call to Pebble, or else any that Pebble has told only to Fatalf.

@@ -20,11 +20,13 @@ import (
 	"example.com/splitpoint/internal/capture/store/health"
 )
 
-func openOn(t *testing.T, fs disk.FS) *Index {
+func openOn(t *testing.T, fs disk.FS) *Index { return openRotatingAt(t, fs, 0) }
+
+func openRotatingAt(t *testing.T, fs disk.FS, manifestBytes int64) *Index {
 	logger := slog.New(slog.DiscardHandler)
 	Check(disk.MakeDir(fs, "data/"+Folder))
 	space := health.NewSpace(health.SpaceOptions{FS: fs, Dir: "data", Owed: func() int64 { return 0 }, Logger: logger})
-	x := Must(Open(Options{Dir: "data", FS: fs, PatientFS: fs, Memory: 1 << 20, Space: space, Logger: logger}, health.NewLatch(logger)))
+	x := Must(Open(Options{Dir: "data", FS: fs, PatientFS: fs, Memory: 1 << 20, Space: space, Logger: logger, manifestBytes: manifestBytes}, health.NewLatch(logger)))
 	t.Cleanup(func() { _ = x.Close() })
 	return x
 }
@@ -53,16 +55,6 @@ func TestAnIndexWhoseCommitHasFailedIsNotUsedAgain(t *testing.T) {
 	Equal(t, "the value after a restart", string(Must(openOn(t, killed).Get(key))), "before")
 }
 
-func TestAnIndexThatCannotWriteItsManifestStillServes(t *testing.T) {
-	x, key := openOn(t, vfs.NewCrashableMem()), []byte{MetaKeys, 'k'}
-	pebbleLogger{x}.Fatalf("%s", x.health.Fail(syscall.ENOSPC))
-	Check(x.Set(key, []byte("v")))
-	Equal(t, "the value", string(Must(x.Get(key))), "v")
-	var walked string
-	Check(x.Walk(Range{Prefix: []byte{MetaKeys}}, func(key, value []byte) bool { walked += string(key) + string(value); return true }))
-	Equal(t, "a walk", walked, "kv")
-}
-
 // Pebble's memory is sound only if it installs each version that it has prepared.
 func TestAFailedWriteOfTheManifestIsToldToTheStoreAndNotToPebble(t *testing.T) {
 	fs, key := vfs.NewCrashableMem(), []byte{MetaKeys, 'k'}
@@ -84,4 +76,44 @@ func TestAFailedWriteOfTheManifestIsToldToTheStoreAndNotToPebble(t *testing.T) {
 	Equal(t, "the value", string(Must(x.Get(key))), "after")
 	killed := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 	Equal(t, "the value after a restart", string(Must(openOn(t, killed).Get(key))), "before")
+}
+
+func TestAFailedChangeOfManifestsIsToldToTheStoreAndNotToPebble(t *testing.T) {
+	for _, c := range []struct {
+		kind errorfs.OpKind
+		path string
+	}{{errorfs.OpCreate, "marker.manifest"}, {errorfs.OpCreate, "MANIFEST-"}, {errorfs.OpFileWrite, "MANIFEST-"}, {errorfs.OpFileSync, "MANIFEST-"}} {
+		fs, key := vfs.NewCrashableMem(), []byte{MetaKeys, 'k'}
+		var isFull, isChanging atomic.Bool
+		x := openRotatingAt(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isFull.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "MANIFEST-") {
+				isChanging.Store(true)
+			}
+			if isChanging.Load() && op.Kind == c.kind && strings.Contains(op.Path, c.path) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), 1)
+		isFull.Store(true)
+		value := byte(0)
+		for ; errors.Join(x.Set(key, []byte{value}), x.Flush()) == nil; value++ {
+			if value == 100 {
+				t.Fatal("Pebble begins no new manifest")
+			}
+		}
+		for start := time.Now(); x.db.Metrics().MemTable.Count > 1; time.Sleep(time.Millisecond) {
+			if time.Since(start) > 20*time.Second {
+				t.Fatalf("after %v, Pebble has not installed the flush's version", c)
+			}
+		}
+		Equal(t, "the value", Must(x.Get(key)), []byte{value})
+		Check(x.Set([]byte{MetaKeys, 'l'}, []byte("v")))
+		walked := ""
+		Check(x.Walk(Range{Prefix: []byte{MetaKeys, 'l'}}, func(_, value []byte) bool { walked += string(value); return true }))
+		Equal(t, "a walk", walked, "v")
+		killed := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		if restarted := Must(openOn(t, killed).Get(key)); value > 0 && restarted[0] < value-1 {
+			t.Errorf("after %v and a restart the value is %v, and %d was flushed", c, restarted, value-1)
+		}
+	}
 }

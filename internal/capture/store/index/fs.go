@@ -24,8 +24,8 @@ type guardedFS struct {
 	// truthful is for a compaction, which is told of a failure also during pebble.Open.
 	// Otherwise its table, which doesn't exist, would take the place of sound ones.
 	truthful bool
-	// shielded is for the manifest, whose writes never seem to fail. Pebble has by then renumbered its tables
-	// for the new version, and doesn't undo that. The store learns of the failure from its health.
+	// shielded is for the manifest and its marker, whose making and writes never seem to fail. Pebble has by then
+	// renumbered its tables for the new version, and doesn't undo that. The store learns of the failure from its health.
 	shielded bool
 }
 
@@ -68,14 +68,17 @@ func (x guardedFS) Create(name string, category vfs.DiskWriteCategory) (disk.Fil
 			return nil, err
 		}
 	}
-	if err := x.park(); err != nil {
-		return nil, err
+	isMarker := strings.HasPrefix(x.PathBase(name), "marker.")
+	x.truthful, x.shielded = category == compacting, isMarker || strings.HasPrefix(x.PathBase(name), "MANIFEST-")
+	if !x.shielded {
+		if err := x.park(); err != nil {
+			return nil, err
+		}
 	}
-	x.truthful = category == compacting
 	created := vfs.NewMemFile(nil)
 	err := x.change(func() error {
 		// A marker names a file that Pebble has just made, and must not outlast it in a power cut.
-		if strings.HasPrefix(x.PathBase(name), "marker.") {
+		if isMarker {
 			if err := disk.SyncDir(x.FS, x.PathDir(name)); err != nil {
 				return err
 			}
@@ -91,7 +94,6 @@ func (x guardedFS) Create(name string, category vfs.DiskWriteCategory) (disk.Fil
 	if err != nil {
 		return nil, err
 	}
-	x.shielded = strings.HasPrefix(x.PathBase(name), "MANIFEST-")
 	return guardedFile{created, x}, nil
 }
 

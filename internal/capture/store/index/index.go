@@ -37,6 +37,8 @@ type Options struct {
 	Memory    int64 // the whole store's, of which the index takes a share
 	Space     *health.Space
 	Logger    *slog.Logger
+
+	manifestBytes int64 // from which Pebble begins a new manifest, if not its default
 }
 
 // Index is safe for concurrent use.
@@ -88,8 +90,8 @@ func (x *Index) openPebble() error {
 	defer cache.Unref()
 	options := &pebble.Options{
 		FS: guardedFS{FS: x.options.FS, index: x}, Cache: cache, Logger: pebbleLogger{x}, DisableWAL: true,
-		FormatMajorVersion: pebbleFormat,
-		MaxOpenFiles:       min(porch.FileLimit()/8, 1000),
+		FormatMajorVersion: pebbleFormat, MaxManifestFileSize: x.options.manifestBytes,
+		MaxOpenFiles: min(porch.FileLimit()/8, 1000),
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions. See brake.
 		MemTableStopWritesThreshold: 1 << 20, L0StopWritesThreshold: 1 << 20,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{latestSecond.collector, oldestPeriod.collector},
