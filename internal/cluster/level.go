@@ -32,7 +32,7 @@ package cluster
 //   - Level 4. A node may keep a stub in place of an expired room's runs. A claim may say that an earlier run was refused as expired.
 //     The roll has an entry for each registry and prefix, and nodes pass on a recorder that too few have heard. The map may have a
 //     `drained` node. A head may leave out closed logs and runs.
-//     A reader may ask for short blocks.
+//     A reader may ask for short blocks. The map may have `lengthened`.
 //     A crowded room's runs may lie in an index as a base and its changes.
 type Level uint8
 

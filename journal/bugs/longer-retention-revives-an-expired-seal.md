@@ -1,13 +1,13 @@
-# A longer retention revives an expired seal
+# A longer retention revived an expired seal
 
-**Open.** A needless refusal.
+**Found by** a model tester of the last fixes.
 
-**Found by.** A model tester of the last fixes.
+**How it showed.** A sealed log expired, and the healthy room agreed. After `admin set --retention` lengthened the retention, the room was refused as `gap`.
 
-**How it shows.** A sealed log expires, and the healthy room agrees. After `admin set --retention` lengthens the retention, the room is refused as `gap`.
+**Cause.** Readers took how far expiry had got from the current setting. So did the rule that passes over a registry's rows whose runs the nodes may have forgotten.
 
-**Cause (read).** A regression of ac0196b9: `beganBy` compares the seal's time with `Retained`, which comes from the current setting, and not from what has expired. So the refusal should end once the seal is as old as the new retention.
+**Fix.** A map that lengthens the retention says when, and from what. Both go by `Map.RetainedSince`, which never goes back.
 
-**Tried.** No fix was built. The reader would have to learn how far expiry had got, and undoing ac0196b9 lets a recent seal's gap go unreported.
+**Test.** `TestALongerRetentionRevivesNoExpiredSeal` in `internal/capture/node`, and `TestWhatHasExpiredStaysSoUnderALongerRetention` in `internal/cluster`.
 
-**Test.** `TestALongerRetentionRevivesNoExpiredSeal`, expected to fail.
+**Cost.** A field in the map, from level 4. If the admin's clock is ahead, readers go by the old retention for that much longer.

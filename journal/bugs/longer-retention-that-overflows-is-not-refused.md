@@ -1,11 +1,13 @@
-# A longer retention that overflows the disks isn't refused (open)
+# A longer retention that overflows the disks wasn't refused
 
 **Found by** a model tester of the operator's tools (Q8).
 
-**How it shows.** `admin set --retention` takes a time that the disks can't hold, with no word. Capture stops once they are full.
+**How it showed.** `admin set --retention` took a time that the disks couldn't hold, with no word. Capture would stop once they were full.
 
-**Cause,** by reading. The check for an overflow looks only at fewer nodes or more copies.
+**Cause.** The check for an overflow looked only at fewer nodes or more copies.
 
-**Tried.** Nothing yet.
+**Fix.** A node's status gives its inflow, and the same check adds that for the extra time.
 
-**Test.** The script `tending/longer-retention-that-overflows-is-not-refused`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Test.** `TestAMoveThatWouldOverflowADiskIsRefused` in `internal/cluster/membership`, and `TestTheInflowIsKnownAfterAShortRetention` in `internal/capture/store`. The tester's script was not at hand.
+
+**Cost.** Such a change takes `--overflow`. A node says nothing until it has had traffic for an hour or a retention.

@@ -11,6 +11,8 @@ type Outlook struct {
 	Left int64 // bytes that it may still take
 	// Growth is the bytes that it will gain until expiry keeps up. It is zero until an hour of traffic shows that.
 	Growth int64
+	// Inflow is the bytes a second that it takes. It is zero until an hour of traffic, or a retention, shows that.
+	Inflow int64
 	// FullIn is when it will be full, at the last day's traffic. It is zero if expiry will keep up.
 	FullIn time.Duration
 }
@@ -21,7 +23,11 @@ func (s *Store) Outlook(retention time.Duration) (Outlook, bool) {
 	left, known := s.space.Left()
 	files, now := s.shelf.list(), s.Now()
 	outlook := Outlook{Held: stats.BlockBytes + stats.IndexBytes, Left: left, FullIn: fullIn(files, left, now, retention)}
-	if rate, measured := inflow(files, now, retention); measured >= time.Hour {
+	rate, measured := inflow(files, now, retention)
+	if measured >= min(time.Hour, retention.Truncate(time.Second)) {
+		outlook.Inflow = int64(rate)
+	}
+	if measured >= time.Hour {
 		outlook.Growth = max(int64(rate*retention.Seconds())-stats.BlockBytes, 0)
 	}
 	return outlook, known

@@ -31,3 +31,18 @@ func TestADiskIsFullWhenTrafficOutrunsExpiry(t *testing.T) {
 		Equal(t, name, fullIn(files, c.left*unit, now, 7*day), c.want)
 	}
 }
+
+func TestTheInflowIsKnownAfterAShortRetention(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		const retention = 5 * time.Minute
+		s := openOn(t, newSmall(1<<30))
+		s.SetRetention(retention)
+		for minute := range 8 {
+			Must(s.Append(t.Context(), noisy(minute, 60_000)))
+			time.Sleep(time.Minute)
+			if outlook, _ := s.Outlook(retention); minute < 3 && outlook.Inflow != 0 || minute > 5 && (outlook.Inflow < 400 || outlook.Inflow > 2000) {
+				t.Errorf("after %d minutes of 1,000 bytes a second, the inflow is %d", minute+1, outlook.Inflow)
+			}
+		}
+	})
+}

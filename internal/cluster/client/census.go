@@ -114,7 +114,7 @@ func (s *census) FreshHead(ctx context.Context, room string, replicas []string) 
 			return source.Head{}, err
 		}
 	}
-	return v.head(fresh, s.Map().Retention), nil
+	return v.head(fresh, s.Map()), nil
 }
 
 // Muster implements source.Musterer, for the moment of the census.

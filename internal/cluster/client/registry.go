@@ -143,7 +143,7 @@ func (c *Client) StandIn(ctx context.Context, row protocol.Row) (bool, error) {
 
 // hasOutlivedRetention reports whether a row is so old that the nodes may have had its run, and have forgotten it.
 func (c *Client) hasOutlivedRetention(row protocol.Row) bool {
-	return time.Since(protocol.TimeOf(row.Epoch)) > c.Map().Retention
+	return protocol.TimeOf(row.Epoch).Before(c.Map().RetainedSince(time.Now()))
 }
 
 func (c *Client) readRegistryUnlessDown(ctx context.Context, query protocol.RegistryQuery) ([]protocol.Row, error) {

@@ -10,13 +10,13 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// ErrOverflow reports a move that some disk has no room for.
+// ErrOverflow reports a change that some disk has no room for.
 var ErrOverflow = errors.New("a disk would overflow")
 
 // sizeMargin allows for partitions that are larger than the mean.
 const sizeMargin = 1.1
 
-// UnlessOverflow returns an edit that fails with ErrOverflow where the given one moves more to a node than its disk can take.
+// UnlessOverflow returns an edit that fails with ErrOverflow where the given one has a node keep more than its disk can take.
 func UnlessOverflow(ctx context.Context, client *wire.Client, edit Edit) Edit {
 	return func(m *cluster.Map) error {
 		before := m.Next()
@@ -27,7 +27,7 @@ func UnlessOverflow(ctx context.Context, client *wire.Client, edit Edit) Edit {
 		if err := after.Validate(); err != nil {
 			return err
 		}
-		if after.Count(cluster.Active) >= before.Count(cluster.Active) && after.Copies <= before.Copies {
+		if after.Count(cluster.Active) >= before.Count(cluster.Active) && after.Copies <= before.Copies && after.Retention <= before.Retention {
 			return nil
 		}
 		statuses, _ := askStatuses(ctx, client, after)
@@ -49,6 +49,9 @@ func checkOverflow(before, after *cluster.Map, statuses Statuses) error {
 		need, room := gain.peak*sizeMargin, status.Disk.Left-status.Disk.Growth
 		if room < 0 { // it will fill up in any case, and the move may be part of the cure
 			need, room = gain.held*sizeMargin, status.Disk.Left
+		}
+		if longer := after.Retention - before.Retention; longer > 0 && status.Disk.Inflow > 0 {
+			need, room = gain.peak*sizeMargin+float64(status.Disk.Growth)+float64(status.Disk.Inflow)*longer.Seconds(), status.Disk.Left
 		}
 		if need > float64(room) {
 			return fmt.Errorf("%w: node %s needs about %.0f MB more, and has %d MB to spare", ErrOverflow, node.Name, need/1e6, room/1e6)

@@ -17,5 +17,4 @@ var scripts = map[string]string{
 	"unheard-run-is-refused-as-earlier-with-no-range": "shifts/unheard-run-is-refused-as-earlier-with-no-range",
 	"registered-server-with-no-room-yet-refuses-all":  "changed-rolls/registered-server-with-no-room-yet-refuses-all",
 	"new-generation-strands-a-dead-server":            "changed-rolls/new-generation-strands-a-dead-server",
-	"longer-retention-that-overflows-is-not-refused":  "tending/longer-retention-that-overflows-is-not-refused",
 }
