@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -26,10 +27,11 @@ func anyNeeds(byNode map[string]restarted, peer string) bool {
 
 // noteRestarts finds the nodes whose answers count though, since they started, they haven't heard one of the room's that gave none.
 // Where no witnesses confirm such a restart, its time counts as that of a restore does, while the other node is absent.
-func (v *view) noteRestarts(byNode map[string]restarted, candidates []cluster.Node) {
+// Only the view says who has answered: byNode also has replies that came too late, or under another map.
+func (v *view) noteRestarts(byNode map[string]restarted, holders []cluster.Node) {
 	wasRestored := slices.ContainsFunc(v.writeOffs, func(w protocol.WriteOff) bool { return w.Restored })
-	for _, absent := range cluster.Names(candidates) {
-		if _, answered := byNode[absent]; answered {
+	for _, absent := range cluster.Names(holders) {
+		if slices.ContainsFunc(v.answers, func(a succession.Answer) bool { return a.Node == absent }) {
 			continue
 		}
 		found := source.Restart{Absent: absent}

@@ -58,13 +58,11 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 	homes := t.readyHomes(m)
 	t.settled = homes.settled
 
-	var unheard []cluster.Node
+	unheard := t.unheard(t.holders(m))
 	var mayMissFacts bool
 	if homes.settled {
-		unheard = t.unheard(protocol.Candidates(m, t.partition))
 		mayMissFacts = m.MaySave(unheard)
 	} else {
-		unheard = t.unheard(m.Nodes)
 		mayMissFacts = m.MayHoldAlone(unheard, homes.mended)
 	}
 	mostHomes := homes.count >= m.Majority()
@@ -87,6 +85,14 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 		t.level = tooFew
 	}
 	return !homes.settled && mostHomes && t.level < whole
+}
+
+// holders returns the nodes that may have a saved fact: any, until a home has fetched what earlier maps saved.
+func (t *tally) holders(m *cluster.Map) []cluster.Node {
+	if t.settled {
+		return protocol.Candidates(m, t.partition)
+	}
+	return m.Nodes
 }
 
 // unheard returns those of some nodes that may hold a saved fact which no answer shows.
