@@ -17,6 +17,8 @@ type contact struct {
 	lossy       bool      // it has said so
 	rebornAt    uint64    // the map under which this node had last settled, when that one took a new incarnation
 	idle        bool      // it takes no records, and this node has fetched those that it had
+
+	knowsNoOtherLife bool // between the one that the disk ends with and this one: see intact.go
 }
 
 func (w *Wear) meet(name string, change func(*contact)) {

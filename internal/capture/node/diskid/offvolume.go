@@ -51,6 +51,7 @@ type hearing struct {
 	last       time.Time
 	resumed    time.Time // after the last gap, when old calls may have been read late
 	stopped    bool
+	nextLives  []uint64 // the first two that have called since, and shown no wear
 }
 
 // Hear notes a peer's call on a connection, and reports whether the node had heard that peer's last life to its stop.
@@ -78,7 +79,7 @@ func (w *Wear) hear(name string, shown protocol.Wear) *hearing {
 	} else if time.Since(h.last) > hearingGap {
 		h.resumed = time.Now()
 	}
-	h.last, h.stopped = time.Now(), false
+	h.last, h.stopped, h.nextLives = time.Now(), false, nil
 	return h
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -43,6 +44,8 @@ type Wear struct {
 	behind, belied, proven, unpurged, hasFilledWitness atomic.Bool
 
 	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
+
+	life uint64 // as in protocol.WitnessRequest
 
 	setBack    bool // as in Folder: falling behind is then no sign of a copy
 	doubting   sync.Mutex
@@ -89,6 +92,7 @@ func decodeWear(b []byte) protocol.Wear {
 func (f *Folder) OpenWear(s *store.Store, memory Memory, now func() time.Time) (*Wear, error) {
 	fs, dir := f.fs, f.dir
 	w := &Wear{name: f.name, view: f.view, store: s, log: f.log, now: now, opened: time.Now(), setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}, contacts: map[string]contact{}}
+	w.life = rand.Uint64() | 1
 	w.known.Store(&protocol.Incarnations{})
 	for _, peer := range f.view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {

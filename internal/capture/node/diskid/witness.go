@@ -32,7 +32,7 @@ type Word struct {
 // Exchange shows a peer this node's wear, and takes in what the peer knows.
 func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 	asked := time.Now()
-	reply, err := calls.Ask(ctx, peer, protocol.Witness, w.Shown(peer.Name()))
+	reply, err := calls.Ask(ctx, peer, protocol.Witness, protocol.WitnessRequest{Wear: w.Shown(peer.Name()), Life: w.life})
 	if err != nil {
 		if ctx.Err() == nil && time.Since(asked) < calls.Patience/2 { // refused, and not lost in a cut
 			w.hearHangUp(peer.Name(), nil)
@@ -65,6 +65,9 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 	w.hearOfRestart(isFirst, err == nil && heardTheStop, &reply)
 	if err == nil && heardTheStop {
 		w.proven.Store(true)
+	}
+	if err == nil && reply.IsNextLife && reply.Most.Generation == w.atStart.Generation {
+		w.meet(peer.Name(), func(c *contact) { c.knowsNoOtherLife = true })
 	}
 	w.hearDoubt(peer.Name(), &reply)
 	return Word{Ready: reply.Votes, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken}, err
