@@ -7,7 +7,6 @@ var scripts = map[string]string{
 	"reopening-a-log-often-lags-for-minutes":          "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 	"acks-lag-after-an-outage":                        "known/acks-lag-after-an-outage",
 	"until-inside-a-partition-replays-it-all":         "known/until-inside-a-partition-replays-it-all",
-	"nodes-cannot-be-added-in-an-overload":            "edge/nodes-cannot-be-added-in-an-overload",
 	"sweeper-outgrows-its-memory-on-large-values":     "edge/sweeper-outgrows-its-memory-on-large-values",
 	"sweeper-dies-under-a-data-limit":                 "assumptions/sweeper-dies-under-a-data-limit",
 	"unread-acknowledgements-keep-every-closed-log":   "writers/unread-acknowledgements-keep-every-closed-log",
