@@ -1,11 +1,13 @@
-# A recorder keeps a table of keys for every open log (open)
+# A recorder kept a table of keys for every open log
 
 **Found by** a model tester of the core (Z14).
 
-**How it shows.** 4,000 idle logs that had each touched 950 keys took 92 KB each. The manual says 3 KB, and the spool's limit counts only that.
+**How it showed.** 4,000 idle logs that had each touched 950 keys took 92 KB each. The manual says 3 KB, and the spool's limit counts only that.
 
-**Cause,** by reading. A run's basis for short records is cleared only by its next record or its end.
+**Cause.** A run's basis for short records was cleared only by its next record or its end.
 
-**Tried.** Nothing yet.
+**Fix.** A recorder's bases share a `pack.Budget` of an eighth of the spool's limit. Past it, those that grew longest ago are freed.
 
-**Test.** The script `core/recorder-keeps-a-map-of-keys-for-every-open-log`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Cost.** A freed log sends each key's value once more. Each run takes an uncontended lock, and a shared one when its table grows by a kilobyte.
+
+**Test.** `TestTheOldestBasesAreFreedPastTheirBudget` in `internal/format/pack`, and the script `core/recorder-keeps-a-map-of-keys-for-every-open-log`.

@@ -1,7 +1,9 @@
 package pack
 
 import (
+	"container/list"
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,11 +19,16 @@ const (
 )
 
 // Basis is the records that one run of a log has sent, as far as its next ones may rest on them.
-// The zero value is ready. Drop and Doubt may be called at any time.
+// The zero value is ready, and counts against no Budget. Drop and Doubt may be called at any time.
 type Basis struct {
+	mu               sync.Mutex // since another log's run may free the shortener
 	shortener        short.Shortener
 	began            time.Time
 	dropped, doubted atomic.Bool
+
+	budget  *Budget
+	charged atomic.Int64  // written under the budget's lock
+	inLine  *list.Element // under that lock
 }
 
 // Drop has the next records rest on none so far, since too few nodes have those to save them.
@@ -61,6 +68,12 @@ func (s *Shortener) Size() int { return cap(s.bytes) + 32*cap(s.contents) + s.sc
 // Shorten returns the short form of a log's next run, which Link has chained. No record of it rests on one that was
 // shortened over a lap before, as in history.Lap, so that none outlives its values by more.
 func (s *Shortener) Shorten(whole *Run, b *Basis, now time.Time, lap time.Duration) Run {
+	b.mu.Lock()
+	defer func() {
+		size := b.shortener.Size()
+		b.mu.Unlock()
+		b.charge(size)
+	}()
 	b.forgetIfDue(whole.Epoch, now, lap)
 	run, first, checkpoints := *whole, len(s.contents), whole.Checkpoints
 	for i, content := range whole.Contents {

@@ -22,8 +22,8 @@ var keySeed = maphash.MakeSeed() // so that nobody can choose two keys with one 
 type Shortener struct {
 	left        map[uint64]history.StateHash
 	since, last history.Pos
-	bytes       int  // of the whole contents since
-	isLarge     bool // left has had over keptKeys
+	bytes       int // of the whole contents since
+	room        int // the most keys that left has had
 }
 
 // Scratch serves any number of Shorteners, on one goroutine.
@@ -34,10 +34,22 @@ func (s *Scratch) Size() int { return cap(s.edit) + cap(s.value) }
 
 // Forget has later records rest on none so far. It must follow each checkpoint.
 func (s *Shortener) Forget() {
-	if clear(s.left); s.isLarge {
-		s.left, s.isLarge = nil, false
+	if clear(s.left); s.room > keptKeys {
+		s.left, s.room = nil, 0
 	}
 	s.since, s.bytes = s.last+1, 0
+}
+
+// Free is Forget, and keeps no memory.
+func (s *Shortener) Free() {
+	s.left, s.room = nil, 0
+	s.Forget()
+}
+
+// Size is the memory that it keeps, at most.
+func (s *Shortener) Size() int {
+	const bytesOfKey = 56 // in a map that has just grown
+	return s.room * bytesOfKey
 }
 
 // Since returns the first position that the last record may rest on. After Forget, it is the next record's own.
@@ -78,7 +90,7 @@ func (s *Shortener) Append(b []byte, pos history.Pos, whole []byte, scratch *Scr
 			s.left[key] = term
 		}
 	}
-	s.isLarge = s.isLarge || len(s.left) > keptKeys
+	s.room = max(s.room, len(s.left))
 	return append(b, e.in.Rest()...)
 }
 

@@ -113,7 +113,7 @@ func (b *batch) receiptFor(outcome uplink.Outcome) receipt {
 
 // chain fills in the runs' chain hashes, and shortens them if the nodes take that. It is apart from
 // fill so that it can run on another goroutine. A log's batches must come here in order.
-func (b *batch) chain(link *uplink.Link) (short uplink.Shortened) {
+func (b *batch) chain(link *uplink.Link, bases *pack.Budget) (short uplink.Shortened) {
 	shortens, lap := link.Shortens(), link.Lap()
 	if shortens {
 		short = uplink.Shortened{Runs: b.short[:0], Bases: make([]*pack.Basis, 0, len(b.runs)), At: time.Now()}
@@ -125,7 +125,7 @@ func (b *batch) chain(link *uplink.Link) (short uplink.Shortened) {
 			continue
 		}
 		if sent.basis == nil {
-			sent.basis = new(pack.Basis)
+			sent.basis = bases.NewBasis()
 		}
 		short.Runs, short.Bases = append(short.Runs, b.shortener.Shorten(run, sent.basis, short.At, lap)), append(short.Bases, sent.basis)
 	}

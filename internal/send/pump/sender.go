@@ -7,10 +7,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/send/flow"
 	"example.com/splitpoint/internal/send/spool"
 	"example.com/splitpoint/internal/send/uplink"
 )
+
+// spoolPerBases bounds what short records rest on, by the spool's limit.
+const spoolPerBases = 8
 
 // sender moves entries from outboxes to the nodes, as fast as the link's flow allows: those
 // of quiet logs in shared batches, and the others in streams. It knows only offsets in the spool,
@@ -20,6 +24,7 @@ type sender struct {
 	link  *uplink.Link
 	flow  *flow.Flow
 	owner owner
+	bases pack.Budget
 
 	batch  *batch        // that is being filled, if any
 	waited time.Duration // by its runs, in all
@@ -72,8 +77,8 @@ func (c *cursor) halted() bool { return c.repeats || c.jumps || c.large }
 
 func (c *cursor) offsets() *cursor { return c }
 
-func newSender(j *jobs, link *uplink.Link, o owner) *sender {
-	return &sender{jobs: j, link: link, flow: &link.Flow, owner: o, largeRoom: semaphore.NewWeighted(largeBytes)}
+func newSender(j *jobs, link *uplink.Link, o owner, spoolBytes int64) *sender {
+	return &sender{jobs: j, link: link, flow: &link.Flow, owner: o, bases: pack.Budget{Bytes: spoolBytes / spoolPerBases}, largeRoom: semaphore.NewWeighted(largeBytes)}
 }
 
 // uptake is what became of an outbox that was offered to the sender.
@@ -128,7 +133,7 @@ func (s *sender) ship(ride *uplink.Ride, isAside bool) {
 		s.flow.BatchLeft(len(b.contents), waited/time.Duration(len(b.runs)), leftAt)
 	}
 	s.running.Go(func() {
-		err := s.link.Prepare(b.runs, b.chain(s.link)).Carry(ride).Save(s.ctx, func(outcomes []uplink.Outcome) {
+		err := s.link.Prepare(b.runs, b.chain(s.link, &s.bases)).Carry(ride).Save(s.ctx, func(outcomes []uplink.Outcome) {
 			s.post(func() { s.land(b, outcomes) })
 		})
 		if err == nil {

@@ -113,7 +113,7 @@ func (s *stream) launch() {
 		if before != nil {
 			<-before.chained
 		}
-		short := b.chain(s.link)
+		short := b.chain(s.link, &s.bases)
 		close(f.chained)
 		shipment := s.link.Prepare(b.runs, short)
 		f.err = before.wait()
