@@ -1,11 +1,13 @@
-# Acknowledgements that nobody reads keep every closed log (open)
+# Acknowledgements that nobody read kept every closed log
 
 **Found by** a model tester of the clients (P6).
 
-**How it shows.** While its output is an unread pipe, `record` grows by 2.8 KB for each log that it closes.
+**How it showed.** While its output was an unread pipe, `record` grew by 2.8 KB for each log that it closed.
 
-**Cause,** by reading. What waits to be printed is kept by run, with no bound, and keeps the run alive. Keeping it by name would merge two runs' acknowledgements, and still grow with the names.
+**Cause.** What waited to be printed was kept by run, with no bound, and kept the run alive. Keeping it by name would merge two runs' acknowledgements, and still grow with the names. Waiting for the reader would deadlock a host that writes all its lines first.
 
-**Tried.** Nothing yet.
+**Fix.** Once more wait than 4,096 and twice the open logs, they go as text to a file with no name under `$TMPDIR`, and are printed first. If that fails, the text stays in memory.
 
-**Test.** The script `writers/unread-acknowledgements-keep-every-closed-log`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Cost.** About 50 bytes of that file for each closed log, until they are read.
+
+**Test.** `TestUnreadAcknowledgementsKeepFewRunsAlive` in `internal/send/feed`.

@@ -9,7 +9,6 @@ var scripts = map[string]string{
 	"until-inside-a-partition-replays-it-all":         "known/until-inside-a-partition-replays-it-all",
 	"sweeper-outgrows-its-memory-on-large-values":     "edge/sweeper-outgrows-its-memory-on-large-values",
 	"sweeper-dies-under-a-data-limit":                 "assumptions/sweeper-dies-under-a-data-limit",
-	"unread-acknowledgements-keep-every-closed-log":   "writers/unread-acknowledgements-keep-every-closed-log",
 	"hanging-reducer-delays-the-streams-other-rooms":  "pager/hanging-reducer-delays-the-streams-other-rooms",
 	"unheard-run-is-refused-as-earlier-with-no-range": "shifts/unheard-run-is-refused-as-earlier-with-no-range",
 	"registered-server-with-no-room-yet-refuses-all":  "changed-rolls/registered-server-with-no-room-yet-refuses-all",

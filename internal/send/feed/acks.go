@@ -3,6 +3,7 @@ package feed
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -16,9 +17,10 @@ import (
 )
 
 // ackPrinter prints acknowledgements. While nobody reads them it keeps only
-// each log's newest, so a host that writes all its lines first can't deadlock.
+// each run's newest, so a host that writes all its lines first can't deadlock. Those of runs that have ended overflow to a file.
 type ackPrinter struct {
 	count atomic.Uint64
+	inUse atomic.Int64 // about how many logs the input has open
 	wake  chan struct{}
 	done  chan error
 
@@ -26,6 +28,7 @@ type ackPrinter struct {
 	closed  bool
 	order   []*recorder.Log
 	pending map[*recorder.Log]ack
+	earlier overflow          // acknowledgements that come before those
 	notices [][]byte          // lines that tell of snapshots' places, and of losses
 	checks  map[logName]bool  // that the host is to be asked for
 	hashes  []toldHash        // whose positions are still to be told
@@ -40,14 +43,18 @@ type ack struct {
 // mostNotices bounds the notices that wait to be read. No verdict rests on one.
 const mostNotices = 1 << 16
 
+// spareAcks is how many acknowledgements may keep runs alive that have ended.
+const spareAcks = 4096
+
 func startAcks(out io.Writer) *ackPrinter {
 	a := &ackPrinter{wake: make(chan struct{}, 1), done: make(chan error), pending: map[*recorder.Log]ack{}, newest: map[string]uint64{}, checks: map[logName]bool{}}
 	go func() {
 		buffered := bufio.NewWriter(out)
+		var err error
 		for range a.wake {
-			a.print(buffered)
+			err = errors.Join(err, a.print(buffered))
 		}
-		a.done <- buffered.Flush()
+		a.done <- errors.Join(err, buffered.Flush())
 	}()
 	return a
 }
@@ -60,7 +67,24 @@ func (a *ackPrinter) add(log *recorder.Log, pos history.Pos) {
 		a.order = append(a.order, log)
 	}
 	a.pending[log] = ack{pos, log.SavedTag()}
+	// Most are then of runs that have ended, so the file grows with those, and not with time.
+	if len(a.order) > spareAcks+2*int(a.inUse.Load()) {
+		var lines bytes.Buffer
+		for _, log := range a.order {
+			_ = terminal.WriteLine(&lines, a.pending[log].appendLine(nil, log))
+		}
+		a.earlier.add(lines.Bytes())
+		a.order, a.pending = nil, map[*recorder.Log]ack{}
+	}
 	a.wakeUp()
+}
+
+func (saved ack) appendLine(line []byte, log *recorder.Log) []byte {
+	line = strconv.AppendUint(append(appendLogName(line, logName{log.Room(), log.Replica()}), `,"saved":`...), uint64(saved.pos), 10)
+	if saved.line > 0 {
+		line = strconv.AppendUint(append(line, `,"line":`...), saved.line, 10)
+	}
+	return append(line, "}\n"...)
 }
 
 // addPlace tells how a restore can name the check on a line.
@@ -110,12 +134,12 @@ func (a *ackPrinter) wakeUp() {
 	}
 }
 
-// print leaves any error in out, which keeps it.
-func (a *ackPrinter) print(out *bufio.Writer) {
+// print leaves any error of a write in out, which keeps it.
+func (a *ackPrinter) print(out *bufio.Writer) error {
 	placed := a.placeHashes() // first, so that each one's earlier notice is among those below
 	a.mu.Lock()
-	order, pending, notices := a.order, a.pending, append(a.notices, placed...)
-	a.order, a.pending, a.notices = nil, map[*recorder.Log]ack{}, nil
+	earlier, order, pending, notices := a.earlier, a.order, a.pending, append(a.notices, placed...)
+	a.earlier, a.order, a.pending, a.notices = overflow{}, nil, map[*recorder.Log]ack{}, nil
 	for name := range a.checks {
 		notices = append(notices, append(appendLogName(nil, name), `,"check":true}`+"\n"...))
 	}
@@ -127,26 +151,27 @@ func (a *ackPrinter) print(out *bufio.Writer) {
 	a.mu.Unlock()
 	var line []byte
 	var escaped bytes.Buffer
-	write := func(line []byte) {
-		escaped.Reset()
-		if _ = terminal.WriteLine(&escaped, line); escaped.Len() > out.Available() {
+	writeEscaped := func(line []byte) {
+		if len(line) > out.Available() {
 			_ = out.Flush() // whole lines only, in case we are killed or share the pipe
 		}
-		_, _ = out.Write(escaped.Bytes())
+		_, _ = out.Write(line)
+	}
+	write := func(line []byte) {
+		escaped.Reset()
+		_ = terminal.WriteLine(&escaped, line)
+		writeEscaped(escaped.Bytes())
 	}
 	for _, notice := range notices {
 		write(notice)
 	}
+	err := earlier.drain(writeEscaped)
 	for _, log := range order {
-		saved := pending[log]
-		line = strconv.AppendUint(append(appendLogName(line[:0], logName{log.Room(), log.Replica()}), `,"saved":`...), uint64(saved.pos), 10)
-		if saved.line > 0 {
-			line = strconv.AppendUint(append(line, `,"line":`...), saved.line, 10)
-		}
-		line = append(line, "}\n"...)
+		line = pending[log].appendLine(line[:0], log)
 		write(line)
 	}
 	_ = out.Flush()
+	return err
 }
 
 // close prints what is left. No acknowledgement may be added afterwards, and all else is dropped.

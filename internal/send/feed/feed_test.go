@@ -48,7 +48,7 @@ func TestARepeatDoesNotClearADoubt(t *testing.T) {
 	writer := Must(folder.OpenWriter(t.Context(), t.TempDir()))
 	rec := Must(hook.Open(uplink.Single(writer.ID(), writer), recorder.Options{Spool: t.TempDir()}))
 	defer rec.Close(t.Context())
-	f := &feeder{live: true, warn: func(error) {}, rec: rec, turn: make(chan struct{}, 1), logs: map[logName]*fedLog{}}
+	f := &feeder{acks: new(ackPrinter), live: true, warn: func(error) {}, rec: rec, turn: make(chan struct{}, 1), logs: map[logName]*fedLog{}}
 	f.in = newInput(io.MultiReader(strings.NewReader(likes(1, 5)+"{\n"), readerFunc(func() {
 		Check(f.stopDoubted(t.Context(), false))
 	}), strings.NewReader(likes(5, 5))))

@@ -257,6 +257,7 @@ func (f *feeder) find(name logName) *fedLog {
 			l.sound = f.in.Number()
 		}
 		f.logs[name.clone()] = l
+		f.acks.inUse.Store(int64(len(f.logs)))
 	}
 	return l
 }

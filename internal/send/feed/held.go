@@ -119,13 +119,13 @@ func (h *heldLines) open() error {
 	if h.any.Load() {
 		return nil
 	}
-	file, err := os.CreateTemp("", "splitpoint-input-")
+	file, err := createUnnamed("splitpoint-input-")
 	if err != nil {
 		return err
 	}
 	h.file, h.out, h.logs, h.seed = file, bufio.NewWriter(file), map[logName]*heldLog{}, maphash.MakeSeed()
 	h.any.Store(true)
-	return os.Remove(file.Name())
+	return nil
 }
 
 // add leaves any error in out, which keeps it.
