@@ -222,8 +222,7 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 		named[found] = true
 	}
 	for _, incident := range r.Incidents {
-		if i := slices.IndexFunc(incident.Splits, func(s *judge.Split) bool { return named[r.BySplit[s]] }); i >= 0 {
-			found := r.BySplit[incident.Splits[i]]
+		for _, found := range r.firstsOf(incident, named) {
 			firsts[found], uncovered[found] = true, uncovered[found] || len(r.expectedBuildsIn(incident)) > 0
 		}
 	}
@@ -284,6 +283,21 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 		return r.SeekLuckIn(unnamed[i])
 	}
 	return nil
+}
+
+// firstsOf returns an incident's first split that can be named. The judge gives a stretch's drifts and repeats after
+// its events' faults, so it adds the oldest of those if that came sooner.
+func (r *lister) firstsOf(incident *judge.Incident, named map[*finding.Finding]bool) (firsts []*finding.Finding) {
+	for _, s := range incident.Splits {
+		switch found := r.BySplit[s]; {
+		case !named[found]:
+		case len(firsts) == 0:
+			firsts = append(firsts, found)
+		case (s.Kind == judge.Drift || s.Kind == judge.Duplicate) && r.EventsAt(found.Shown()) < r.EventsAt(firsts[len(firsts)-1].Shown()):
+			firsts = append(firsts[:1], found)
+		}
+	}
+	return firsts
 }
 
 // ruleOn decides whether a split is listed. Known is its last write-up, or nil. Later records can cast doubt on that too.

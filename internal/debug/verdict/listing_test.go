@@ -375,8 +375,7 @@ func TestASpoiltLoadAfterAHealedDriftIsListedAsItIsNamed(t *testing.T) {
 	Equal(t, "the keys of those that are listed", listed, []string{"y", "stray"})
 }
 
-func TestOpenBugASecondFaultOnItsKeyLeavesALastingDriftListed(t *testing.T) {
-	OpenBug(t, "second-fault-on-its-key-unlists-a-lasting-drift")
+func TestASecondFaultOnItsKeyLeavesALastingDriftListed(t *testing.T) {
 	for _, earlier := range []string{"y+1", "y+5"} { // the second is a fault
 		p, a, b := newPlay()
 		c := p.cast("c")
