@@ -26,6 +26,7 @@ type Replays struct {
 	calls []reducer.Call
 	each  []*reducer.Call
 	keys  []history.Change
+	right []bool // by record, or empty
 }
 
 // Reset empties it, and keeps its memory. The reducer must have returned from all its calls.
@@ -33,7 +34,7 @@ func (r *Replays) Reset() {
 	clear(r.records)
 	clear(r.calls)
 	clear(r.keys)
-	r.records, r.space = r.records[:0], space{bytes: r.space.bytes[:0], changes: r.space.changes[:0]}
+	r.records, r.right, r.space = r.records[:0], r.right[:0], space{bytes: r.space.bytes[:0], changes: r.space.changes[:0]}
 }
 
 // Owed is some of the records in a Replays.
@@ -55,7 +56,6 @@ type record struct {
 	payload []byte
 	changes []history.Change
 	rules   expected.Set // by which the reducer may differ
-	isRight bool
 }
 
 // RunTogether replays all the records at once, if the reducer takes batches. Check must follow.
@@ -81,9 +81,10 @@ func (r *Replays) RunTogether(with reducer.Reducer) {
 	}
 	batcher.ApplyAll(each)
 	r.respell()
+	r.right = cleared(r.right, r.Len())
 	for i := range calls {
 		isSigned := (&history.Record{Extra: &history.Extra{Build: r.records[i].build}}).HasNegativeZeros() // only a replay of its own gets the signs
-		r.records[i].isRight = calls[i].Err == nil && !isSigned && r.records[i].isExplained(func(key int) []byte { return calls[i].Keys[key].After })
+		r.right[i] = calls[i].Err == nil && !isSigned && r.records[i].isExplained(func(key int) []byte { return calls[i].Keys[key].After })
 	}
 }
 
@@ -105,8 +106,8 @@ func (r *Replays) respell() {
 // by a replay of its own, since the fault may have been another room's, or only a matter of spelling.
 func (r *Replays) Check(with reducer.Reducer, owed Owed) error {
 	var replayer *replay.Replayer
-	for _, x := range r.records[owed.from:owed.to] {
-		if x.isRight {
+	for i, x := range r.records[owed.from:owed.to] {
+		if len(r.right) > 0 && r.right[owed.from+i] {
 			continue
 		} else if replayer == nil {
 			replayer = replay.New(with)

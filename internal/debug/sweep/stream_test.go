@@ -36,7 +36,7 @@ type streams struct {
 	stuck          string        // a room whose replica b logs nothing
 	unheard        string        // one whose blocks lack that replica
 	settles        bool          // a visit that lists a split leaves nothing open
-	hang           chan struct{} // if set, the reducer waits for it
+	hang           chan struct{} // if set, the reducer waits for it on the events of origin "rare"
 }
 
 func (st *streams) watcher() *Watcher {
@@ -50,8 +50,8 @@ func (st *streams) listsAll() bool { return st != nil && st.settles }
 
 func (*streams) Name() string { return "streams" }
 
-func (st *streams) Apply(_ reducer.Event, keys []history.Change) error {
-	if st.hang != nil {
+func (st *streams) Apply(event reducer.Event, keys []history.Change) error {
+	if st.hang != nil && event.ID.Origin == "rare" {
 		<-st.hang
 	}
 	keys[0].After = fmt.Append(nil, Must(strconv.Atoi(string(keys[0].Before)))+1)
@@ -362,7 +362,7 @@ func TestAReducerThatHangsHoldsUpNoOtherRoomsBlocks(t *testing.T) {
 		w.streams.hang = make(chan struct{})
 		defer close(w.streams.hang)
 		for _, room := range rooms[:20] {
-			w.recordCrossing(room)
+			w.recordCrossing(room, "rare")
 			w.split(room)
 		}
 		w.wantNoVisits(rooms[20:], 2*blockEvery)
@@ -370,12 +370,36 @@ func TestAReducerThatHangsHoldsUpNoOtherRoomsBlocks(t *testing.T) {
 	})
 }
 
+func TestAReducerThatHangsInEveryPageCostsNoOtherRoomAVisitOrTime(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.streams.hang = make(chan struct{})
+		defer close(w.streams.hang)
+		sound, faulty := rooms[16:], rooms[15]
+		before := w.visitsTo(sound...)
+		for i, room := range rooms[:15] {
+			w.recordCrossing(room, "rare")
+			for _, other := range sound {
+				w.write(other, 2)
+				w.recordCrossing(other, fmt.Sprint("x", i, "-"))
+			}
+			w.record(faulty, 0)
+			w.makeBlocks()
+			time.Sleep(time.Second)
+		}
+		w.misapply(faulty)
+		w.makeBlocks()
+		time.Sleep(2 * time.Second)
+		w.wantSplits(faulty)
+		Equal(t, "visits to rooms that only shared a batch", w.visitsTo(sound...)-before, 0)
+	})
+}
+
 // recordCrossing adds two events that the replicas apply in different orders.
-func (w *world) recordCrossing(room string) {
+func (w *world) recordCrossing(room, origin string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	st := w.streams
-	for replica, origins := range map[string][]string{"a": {"x", "y"}, "b": {"y", "x"}} {
+	for replica, origins := range map[string][]string{"a": {origin, origin + "2"}, "b": {origin + "2", origin}} {
 		for i, origin := range origins {
 			n := st.counts[room] + i + 1
 			change := history.Change{Key: "count", Before: fmt.Append(nil, n-1), After: fmt.Append(nil, n)}
