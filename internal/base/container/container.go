@@ -21,14 +21,19 @@ func Memory() int64 {
 	const unknown = 8 << 30
 	bytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero if it isn't known
 	bytes = cmp.Or(bytes, unknown)
-	if data := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_DATA, data) == nil {
-		bytes = min(bytes, data.Cur)
-	}
-	allowed := int64(min(bytes, math.MaxInt64))
+	allowed := min(int64(min(bytes, math.MaxInt64)), Mappable())
 	if os.Getenv("GOMEMLIMIT") != "" {
 		allowed = min(allowed, debug.SetMemoryLimit(-1))
 	}
 	return allowed
+}
+
+// Mappable returns the process's limit on data. That one also counts what is never touched, such as most of each thread's stack.
+func Mappable() int64 {
+	if data := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_DATA, data) == nil {
+		return int64(min(data.Cur, math.MaxInt64))
+	}
+	return math.MaxInt64
 }
 
 // Confine has the collector aim at the usual bytes until free is called. Near the most, it takes what cores

@@ -40,6 +40,14 @@ func sweeperSizes(allowed int64) sizes {
 	}
 }
 
+// within gives up what is mapped ahead of need, unless that is small beside a limit that counts it.
+func (s sizes) within(mappable int64) sizes {
+	if s.mostHeap > mappable/2 {
+		s.usualHeap, s.mostHeap, s.hugePages, s.floor = s.usualHeap-s.floor, s.mostHeap-s.floor, 0, 0
+	}
+	return s
+}
+
 func hugePagesOf(allowed, heap int64) int64 {
 	if allowed < leastForHugePages {
 		return 0

@@ -42,7 +42,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 		defer release()
 	}
 
-	size := sweeperSizes(container.Memory())
+	size := sweeperSizes(container.Memory()).within(container.Mappable())
 	heapFloor := make([]byte, size.floor)
 	defer runtime.KeepAlive(heapFloor)
 	bulk.UseHugePages(size.hugePages)
