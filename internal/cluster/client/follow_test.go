@@ -28,7 +28,7 @@ func FuzzFollowReply(f *testing.F) {
 		sequels := []source.Sequel{{Replica: "a", From: 5}}
 		run, end, chain := answers[0].End()
 		sequels[0].Extend(end, chain)
-		err = new(followMemory).fill(sequels, []uint64{run}, "r", &answers[0])
+		err = new(followMemory).fill(t.Context(), sequels, []uint64{run}, "r", &answers[0])
 		if records := sequels[0].Records; len(records) > source.MaxSequel {
 			t.Fatalf("room for %d records", len(records))
 		} else if bytes.Equal(body, seed.Body) && (err != nil || records[0].ID != record.ID || records[1] != records[0]) {

@@ -203,7 +203,7 @@ func (a *Abreast) decode(b *heldBlock) bool {
 	if b.memory != nil {
 		return true
 	}
-	if a.weight+b.Weight() > a.mostBytes {
+	if a.weight+b.Weight() > a.mostBytes || source.Spend(a.logs[0].Room.ctx, b.Weight()) != nil {
 		return false
 	}
 	memory := new(block.Memory)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -57,6 +58,42 @@ func TestVisitsOfLargeStatesTakeTurnsAndHoldUpNoSmallRoom(t *testing.T) {
 		visits.Wait()
 		if large == 0 || large > 5 || small != 1 {
 			t.Errorf("%d large rooms and %d small ones were at work at once", large, small)
+		}
+	})
+}
+
+// largeRecords is a source whose every read takes 30 MB, as a cluster's would say.
+type largeRecords struct{ source.Source }
+
+func (s largeRecords) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
+	if err := source.Spend(ctx, 30<<20); err != nil {
+		return nil, err
+	}
+	return s.Source.Read(ctx, room, ranges)
+}
+
+func TestVisitsOfLargeRecordsTakeTurnsButWaitForNoneThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rooms = 20
+		w := newWorld("a: p:1 x+1")
+		records := Must(w.Read(t.Context(), room, []source.Range{{Replica: "a", From: 1, To: 1}}))[0].Records
+		marks := &heldMarks{release: make(chan struct{})}
+		s := visit.NewSweeper(largeRecords{w}, marks, calculator)
+		s.MemoryBytes = 320 << 20
+		var visits sync.WaitGroup
+		for i := range rooms {
+			name := fmt.Sprint("large", i)
+			Check(w.Append(name, "a", records...))
+			visits.Go(func() { Must(s.Sweep(t.Context(), name)) })
+			synctest.Wait()
+		}
+		atOnce := marks.came.Load()
+		time.Sleep(15 * time.Second)
+		later := marks.came.Load()
+		close(marks.release)
+		visits.Wait()
+		if atOnce == 0 || atOnce > 3 || later != atOnce+1 {
+			t.Errorf("%d were at work at once, and %d once those had stalled", atOnce, later)
 		}
 	})
 }
