@@ -62,7 +62,7 @@ Before, the questions' own processes took 9 to 13 of the senders' 20 cores, so i
 
 The time on disk and in the network wasn't measured in these runs. The gains were timed alone only on a few shared cores, or by counts: [the stream](the-stream-goes-on.md), [visits](visits-by-what-is-new.md), [ended logs](ended-logs.md), [a page's work](bounding-a-page.md), [its trips](trips-in-a-row.md) and [the nodes' reads](cheaper-reads.md).
 
-**The wrong answer** was a `--live` page in an old room, on seed 7323. It named an `order` split where the fault was of another kind. It wasn't kept, and isn't traced. It may be [a healed split that was taken to last](bugs/healed-dispute-lasts-after-a-move.md), which was mended later. Shorter runs had one like it on ebd5b5f5, and one wrong answer on b9afdfe7.
+**The wrong answer** was a `--live` page in an old room, on seed 7323. It named an `order` split where the fault was of another kind. It wasn't kept. [An old split that a loading replica revived](bugs/a-loading-replica-revives-an-old-split.md) gives just that, and was mended later. Shorter runs had one like it on ebd5b5f5, and one wrong answer on b9afdfe7.
 
 **Against b9afdfe7,** 1d9e9c60 ran three times in turn for 100 s. Both had a p99 of over 8 s in every quarter. The release listed 304 to 346 of about 350 splits, and 1d9e9c60 only 102 to 225 of about 320: the correctness fixes had made listing under a backlog worse.
 

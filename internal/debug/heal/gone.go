@@ -94,7 +94,7 @@ func (h *Healer) mayGoOnUnseen(found *finding.Finding) bool {
 				return false
 			}
 			hasLeft := !e.Continued && !e.Life.Replaced
-			if hasLeft && h.Extent.Roster.HasUnrecorded() && !h.onlyWitnessesAnEcho(e, found) {
+			if hasLeft && h.Extent.Roster.HasUnrecorded() && !h.onlyWitnessesAnEcho(e, found) && !h.hasLostASide(found, s) {
 				return true
 			}
 			if h.mayLiveOnInItsLike(e, found, s) {
@@ -111,6 +111,23 @@ func (h *Healer) mayGoOnUnseen(found *finding.Finding) bool {
 			return found.Load == nil && slices.ContainsFunc(e.Life.Copies, guessedMove) || h.badlyReplaced(e.Life, s.Incident)
 		})
 	})
+}
+
+// hasLostASide reports whether a sighting has no wrong side, and restores have replaced all that held one of the two.
+// It takes both to last, so it doesn't matter where the other goes on.
+func (h *Healer) hasLostASide(found *finding.Finding, s finding.Sighting) bool {
+	isLost := func(side int) (replaced bool) {
+		for _, e := range h.Extent.Ends {
+			if !e.Life.Through(e.Pos, s.At[side]) {
+				continue
+			} else if e.InUse || !e.Life.Replaced && !e.Continued {
+				return false
+			}
+			replaced = replaced || e.Life.Replaced
+		}
+		return replaced && !h.InSight(s.Incident, side)
+	}
+	return s.Faulty == judge.Neither && (isLost(0) || isLost(1)) && h.allPlaced(found)
 }
 
 // mayLiveOnInItsLike reports whether the same fault lasts on another lineage, and one in use has a snapshot with no `from` that fits this one too.

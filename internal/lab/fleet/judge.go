@@ -149,7 +149,9 @@ func (j judge) earlierSplit(then *truth, r *report.Report) (Grade, error) {
 	case r.Culprit.Healed == report.Unhealed:
 		err = cmp.Or(err, errors.New("it says that an earlier split lasts, which has healed"))
 	case r.Lasting != nil:
-		err = cmp.Or(err, j.names(r.Lasting))
+		if flaw := j.names(r.Lasting); flaw != nil {
+			err = cmp.Or(err, fmt.Errorf("its lasting split (proved to last: %t): %w", r.Lasting.Healed == report.Unhealed, flaw))
+		}
 	case f != nil && f.FirstAlike.IsZero() && !j.touched(j.period):
 		err = cmp.Or(err, errors.New("it names only an earlier split, and the replicas have differed since the last one"))
 	}

@@ -1,0 +1,76 @@
+package verdict_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+)
+
+// loading is a source in which one replica has opened its log, and has yet to record its restore.
+type loading struct {
+	*memory.Source
+	replica string
+}
+
+func (s loading) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.Source.Head(ctx, room)
+	for i, l := range head.Logs {
+		head.Logs[i].Running = l.Replica == s.replica
+	}
+	return head, err
+}
+
+func (s loading) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	return s.Head(ctx, room)
+}
+
+// An old room has had two splits, and has lost c since. Today's fault is on d, whose heir has no record yet,
+// and so may have loaded any state. That keeps the order split only if c was on b's side of it.
+func TestAReplicaThatIsLoadingBringsNoOldSplitBack(t *testing.T) {
+	for _, with := range []struct{ oddLeaver, openLog bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		p, a, b := newPlay()
+		c, d := p.cast("c"), p.cast("d")
+		resync := func() {
+			a.log("check", "state")
+			b.loads(*a, len(a.records))
+			run(2, "n+1", a, b, c, d)
+		}
+		run(2, "n+1", a, b, c, d)
+		first := a.makeAs("ana", "j+1")
+		b.botch(first, "j+9")
+		c.apply(first)
+		d.apply(first)
+		resync()
+		x, y := a.makeAs("ben", "k=1"), b.makeAs("cho", "k=2")
+		a.apply(y)
+		b.apply(x)
+		d.apply(x, y)
+		c.apply(map[bool][]deed{false: {x, y}, true: {y, x}}[with.oddLeaver]...)
+		resync()
+		run(2, "n+1", a, b, d)
+		today := a.makeAs("dev", "m+1")
+		b.apply(today)
+		d.botch(today, "m+9")
+		run(1, "n+1", a, b, d)
+
+		src := p.capture()
+		src.SetMembers(room, "a", "b", "d", "heir")
+		q := verdict.Query{Reducer: p.reducer(), Replicas: []string{"a", "b", "c", "d"}}
+		if with.openLog {
+			src.SetTail(room, "heir", source.Live)
+			q.Replicas = nil
+		}
+		want := "misapplied ana:1 on b [j] healed; lasting " + map[bool]string{
+			false: "misapplied dev:1 on d [m]",
+			true:  "order ben:1 with cho:1 [k] healing unknown",
+		}[with.oddLeaver]
+		Equal(t, fmt.Sprint("unswept, ", with), gist(ask(t, loading{src, "heir"}, q)), want)
+		p.sweep(t, src)
+		Equal(t, fmt.Sprint("swept, ", with), gist(ask(t, loading{src, "heir"}, q)), want)
+	}
+}
