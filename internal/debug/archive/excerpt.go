@@ -94,6 +94,11 @@ func (x *excerpt) findEnds() error {
 			for _, m := range slices.Concat(part.Missing, part.Edge) {
 				kept.To = max(kept.To, m.From, m.To)
 			}
+			for _, m := range part.Edge {
+				if m.From > part.Last()+1 && m.To != 0 { // the next record is what shows it to hold a rollback
+					kept.To = max(kept.To, m.To+1)
+				}
+			}
 			if part.Open && l.Tail != source.Live && l.Tail != source.Closed {
 				kept.To = history.MaxPos
 			}

@@ -72,7 +72,7 @@ type Part struct {
 	// tail all the same, the log is closed, sealed or vouched for.
 	Open bool
 	// Edge is what it lacks right after a record at the very cut of --until. That can hold no new
-	// event of the range, but it may hold a repeat, a check or a restore.
+	// event of the range, but it may hold a repeat, a check or a restore. So may a later gap that is seen to hold a rollback.
 	Edge []source.Missing
 	// AtCut says that the log's last record lies at that cut, so its next one may too.
 	AtCut bool

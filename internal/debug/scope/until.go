@@ -56,6 +56,10 @@ func (r *Range) Holding(l *timeline.Log, cut *history.Cut) (*Part, error) {
 	for _, life := range forest.Of(l.Replica) {
 		if part.Open {
 			lacks(life.Base)
+		} else if gap, err := gapThatGoesBack(life, previous); err != nil {
+			return nil, err
+		} else {
+			part.Edge = slices.Concat(part.Edge, gap)
 		}
 		previous = life.End
 		if !part.Open && (life.Start != timeline.Restored || life.Restarts() && (life.Source != last || part.Last() != last.End)) {
@@ -93,6 +97,32 @@ func (r *Range) Holding(l *timeline.Log, cut *history.Cut) (*Part, error) {
 		part.Missing = slices.Concat(l.Lacks(1, 1), part.Missing)
 	}
 	return part, nil
+}
+
+// gapThatGoesBack returns the gap between a position and the next life, if that life's first record shows the gap to hold a rollback:
+// it applies an event again, or is a check that lacks one. Nothing says how far back that went.
+func gapThatGoesBack(life *lineage.Life, previous history.Pos) ([]source.Missing, error) {
+	gap := life.Log.Lacks(previous+1, life.Base)
+	if life.Base <= previous || len(gap) == 0 || life.FirstRecord() > life.End {
+		return nil, nil
+	}
+	before, failed := life.Log.ProgressAt(previous)
+	first, err := life.Log.At(life.FirstRecord())
+	if err = cmp.Or(failed, err); err != nil {
+		return nil, err
+	}
+	wentBack := first.Kind == history.Event && first.Changed() && before.Cut.Has(first.Dot)
+	if first.Kind == history.Check && life.Start == timeline.Restored {
+		stated, err := life.First()
+		if err != nil {
+			return nil, err
+		}
+		wentBack = !stated.Cut.Contains(before.Cut)
+	}
+	if !wentBack {
+		return nil, nil
+	}
+	return gap, nil
 }
 
 // LastInside finds where a cut ends in a life, as far as some position: after its last event of
