@@ -1,15 +1,17 @@
 # `compare` can pass an event with two outcomes by luck
 
-**Open. Found by** a model tester of pages. It is what is left of [an earlier bug](readers-answer-by-luck.md).
+**Open, and in part fixed. Found by** a model tester of pages. It is what is left of [an earlier bug](readers-answer-by-luck.md).
 
 **How it shows.** A build has two outcomes for a few events of a range. If each happens to give the recorded one, the room is `reproduced`, and a deploy's gate passes.
 
-**Cause.** Each event is replayed once. Only a room's first difference is repeated, and a sample of 32 events that all the rooms of a query share.
+**Cause.** Each event is replayed once. Only a room's first difference is repeated, and a sample.
 
-**What would fix it.** Repeating every event would cost at least eight times the replays, so it would have to be an option. That wasn't built.
+**What is fixed.** Twenty such events with even odds all pass once in a million times. So luck needs a rare kind of event, which is just what an even sample of 32 misses. The sample now also has the query's first event with each field, and with each short word in a field, such as `"op":"merge"`. An object gets 64 fields and a field 64 words, so that ids don't crowd out the rest. `TestAnEventOfARareKindDoesNotPassByLuck` failed without that.
 
-**What to do.** Compare a range that has many events of each kind, or compare again: one that differs once is then repeated.
+**Cost.** Up to 8,192 more replays a query. A 7 MB export of an old room took 3.8 to 4.1 s on four shared cores, before and after.
+
+**What is left** is an event that looks like the others, and has two outcomes only by its numbers or by the state that it meets. No number of replays ends that: a single event with even odds passes eight of them once in 256 times. Repeating every event would cost eight times the replays, and `TestCompareReplaysARecordOnceForAllReplicas` holds a comparison to 1.5.
+
+**What to do.** Compare a longer range, or compare again: one that differs once is then repeated.
 
 **Test.** `TestOpenBugAnEventOutsideTheSampleDoesNotPassByLuck` in `internal/cli`, expected to fail.
-
-No number of replays ends it: a single event with even odds passes eight of them once in 256 times. And `TestCompareReplaysARecordOnceForAllReplicas` holds a comparison to 1.5 replays an event.

@@ -81,6 +81,7 @@ type run struct {
 	Query
 	src     source.Source
 	readers *semaphore.Weighted // bounds the segments that are in memory
+	kinds   *kinds              // nil if no event is sampled
 
 	records, replays, steps atomic.Int64
 	totalSteps              int64
@@ -102,7 +103,7 @@ func Rooms(ctx context.Context, src source.Source, q Query, yield func(Result) e
 		return Work{}, err
 	}
 	atOnce := 2*runtime.GOMAXPROCS(0) + 8 // some wait for a node
-	r := &run{Query: q, src: src, readers: semaphore.NewWeighted(int64(atOnce)), totalSteps: roomSteps * int64(len(names))}
+	r := &run{Query: q, src: src, kinds: newKinds(), readers: semaphore.NewWeighted(int64(atOnce)), totalSteps: roomSteps * int64(len(names))}
 	results := make([]chan Result, len(names))
 	for i := range results {
 		results[i] = make(chan Result, 1)

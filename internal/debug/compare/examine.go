@@ -107,7 +107,7 @@ func (x *examination) examine(ctx context.Context, v *scope.View, name string, s
 		return lineage.Trace(room) // a room of many gaps is measured without one
 	})
 	unread := x.screen(ctx, room, ranges)
-	if unread == nil && !x.found.any.Load() {
+	if unread == nil {
 		unread = x.sample(slices.MaxFunc(ranges, func(x, y timeline.Skimmed) int { return cmp.Compare(x.To-x.From, y.To-y.From) }), share)
 	}
 	if x.first, err = x.found.earliest(room); x.first != nil && err == nil {

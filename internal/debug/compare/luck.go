@@ -10,24 +10,35 @@ import (
 )
 
 // A reducer may give two outcomes from one input, and so differ or pass by luck. To repeat every replay would
-// cost many times the comparison. So each room's first difference is repeated, and a sample of the events that pass.
+// cost many times the comparison. So each room's first difference is repeated, and a sample of the events that pass:
+// some that are evenly spread, and the first of each kind (kinds.go).
 
-// sampleSize is how many events of a query that is.
+// sampleSize is how many events of a query are evenly spread.
 const sampleSize = 32
 
 // shareOfSample returns how many of them come from the nth of some rooms.
 func shareOfSample(nth, rooms int) int { return (nth+1)*sampleSize/rooms - nth*sampleSize/rooms }
 
-// sample repeats some events, evenly spread over a range. One that varies is a difference.
+// sample repeats some events, evenly spread over a range.
 func (x *examination) sample(r timeline.Skimmed, share int) error {
-	held, length := recordedState{examination: x}, r.To+1-r.From
-	picks := min(history.Pos(share), length)
+	length := r.To + 1 - r.From
+	picks := make([]history.Pos, min(history.Pos(share), length))
 	for i := range picks {
-		pos := r.From + (2*i+1)*length/(2*picks)
-		if len(r.Log.Lacks(pos, pos)) > 0 {
+		picks[i] = r.From + history.Pos(2*i+1)*length/history.Pos(2*len(picks))
+	}
+	return x.repeat(r.Log, picks)
+}
+
+// repeat gives a round of replays to the events at some positions, in order, unless the room differs already. One that varies is a difference.
+func (x *examination) repeat(log *timeline.Log, picks []history.Pos) error {
+	x.deciding.Lock()
+	defer x.deciding.Unlock()
+	held := recordedState{examination: x}
+	for _, pos := range picks {
+		if x.found.any.Load() || len(log.Lacks(pos, pos)) > 0 {
 			continue
 		}
-		e, err := r.Log.At(pos)
+		e, err := log.At(pos)
 		if err != nil {
 			return err
 		} else if !x.counts(e.Record) || !e.Changed() {
@@ -38,7 +49,6 @@ func (x *examination) sample(r timeline.Skimmed, share int) error {
 		} else if varies {
 			x.found.add(e, nil)
 			x.replayer.TakeAsVarying(e.ID)
-			return nil
 		}
 	}
 	return nil

@@ -54,6 +54,7 @@ type screen struct {
 	replayer *replay.Replayer
 	doubts   []doubt           // in order, once it is closed
 	failed   map[string]uint64 // by origin, the number of an event that is likely to be found to differ
+	firsts   []history.Pos     // of the events that are the query's first of their kinds
 	failure  error
 
 	unreplayed []*history.Record
@@ -72,11 +73,15 @@ func (s *screen) Add(records []*history.Record) {
 		if !s.counts(r) {
 			continue
 		}
-		switch counted++; {
-		case s.sound.has(fingerprint(s.seed, r)), s.found.hasEarlier(r.ID):
-		case r.Whole(): // its state is worked out from the records before it
+		if counted++; s.sound.has(fingerprint(s.seed, r)) || s.found.hasEarlier(r.ID) {
+			continue
+		}
+		if s.kinds != nil && r.Changed() && s.kinds.isNew(r.Payload) {
+			s.firsts = append(s.firsts, r.Pos)
+		}
+		if r.Whole() { // its state is worked out from the records before it
 			s.suspect(r)
-		default:
+		} else {
 			s.unreplayed = append(s.unreplayed, r)
 		}
 	}
@@ -128,6 +133,9 @@ func (s *screen) Deliver() (more bool, _ error) {
 		return false, s.failure
 	}
 	err := s.decide(s.log, s.doubts)
+	if err == nil {
+		err = s.repeat(s.log, s.firsts)
+	}
 	s.noteRead(s.length)
 	return true, err
 }
