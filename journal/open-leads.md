@@ -95,11 +95,10 @@ None of these was traced.
 
 The machine was very busy, so times say little.
 
-- **A `--live` page in an old room named a split of another kind than its fault,** once in [three long days](the-long-day.md#where-the-time-goes).
 - With 25 s of retention and after faults, `serve` took 32 to 38 s on a healthy room of 1,108 ended logs, and refused it as `expired`. With late runs, two questions took over 40 s, and three recorders' closes timed out.
 - Two planted splits in rooms of hundreds of runs were missing from the last `splits`.
 - With tiny strides between marks, two rooms in 5,600 questions had `healed: null` when swept, and true or false with `--exhaustive`. With no `from`, `splits` sometimes says `healed: true` where `bisect` says `null`, and some listed drifts later lose their keys.
-- `rebuild` prints a garbled state with no note while the sound peers are silent. With a payload split of three against two, neither side can be rebuilt.
+- With a payload split of three against two, neither side can be rebuilt.
 - A healthy whole-state room was `undecided` after expiry and resyncs with no state. A refusal advises a `--since` past the next snapshot where there is none.
 - A Node reducer's process had answered, and still ran 20 s after its input ended, so `bisect` exited 2. That was once in seven runs of `immutable.test`.
 - The fault simulation asks outside `source.ForQuestion`, so its schedules miss a question's reads ahead. Three families passed with that patched in.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,9 @@ func TestRebuild(t *testing.T) {
 		"a mend beside a crashed peer":    {"a: x1-2 sealed \n c: x1-6 \n b: x1-4 x5! x6 load=c:6! x7-9", "", nine},
 		"a silent end":                    {"b: x1-9 silent", "", `3 from 10 on \(unflushed\)`},
 		"a sealed one":                    {"b: x1-9 sealed", "", `3 sealed after position 9`},
-		"a peer's":                        {"a: x1-4 silent \n b: x1-9", "", nine},
+		"a peer's":                        {"a: x1-4 silent \n b: x1-9 \n c: x1-9", "", nine},
+		"the only peer's":                 {"a: x1-4 silent \n b: x1-9", "", `3 "a" lacks positions from 5 on.*another payload`},
+		"one that has all the events":     {"a: x1-9 silent \n b: x1-9", "", nine},
 		"an unknown replica":              {"a: x1", "", `2 no such replica`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -266,6 +269,19 @@ func TestOpenBugAnEventOutsideTheSampleDoesNotPassByLuck(t *testing.T) {
 	Equal(t, "the outcome", compareAll(t, roomOf(likes(1, 320)), lucky)[0].Outcome, compare.Differs)
 }
 
+func TestAnEventOfARareKindDoesNotPassByLuck(t *testing.T) {
+	for name, rare := range map[string]string{"a word": `"n":1,"by":"id-0","how":"merge"`, "a field": `"n":1,"by":"id-0","how":"usual","more":{"x":1}`} {
+		var records []string
+		for i := range 320 { // whose ids must leave room for the other fields' words
+			fields := cmp.Or(map[int]string{301: rare}[i], fmt.Sprintf(`"n":1,"by":"id-%d","how":"usual"`, i))
+			records = append(records, strings.Replace(adds(fmt.Sprint("u:", i+1), i+1, i+2), `"n":1`, fields, 1))
+		}
+		lucky := fickleOnce{fickle{calls: new(atomic.Int64), isLucky: true}, history.ID{Origin: "u", Seq: 302}}
+		found := compareAll(t, roomOf(counted("a", records...)), lucky)[0]
+		Equal(t, name, fmt.Sprint(found.Outcome, found.Nondeterministic), fmt.Sprint(compare.Differs, true))
+	}
+}
+
 // counted gives the lines of a log, from their own fields.
 func counted(replica string, records ...string) (text string) {
 	for i, fields := range records {
@@ -393,6 +409,44 @@ func TestARebuildHoldsItsPayloadsAgainstTheOtherLogs(t *testing.T) {
 		"a payload of the same effect": {sound("a") + log("b", `"n":1,"note":""`, 2), mended},
 	} {
 		if got := rebuilt(t, roomOf(c.room), "b", kv.Reducer{}); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// lagging is a room whose replica a is live, and saves the rest of its records only when it is asked to.
+type lagging struct {
+	*memory.Source
+	rest []history.Record
+}
+
+func (l *lagging) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
+	if slices.Contains(replicas, "a") {
+		Check(l.Append(room, "a", l.rest...))
+		l.rest = nil
+	}
+	return l.Head(ctx, room)
+}
+
+func TestARebuildTakesNoPayloadThatAnUnheardPeerMayContradict(t *testing.T) {
+	opening := []string{states("restore", 0, 0, ""), adds("u:1", 0, 1)}
+	garbled := append(slices.Clone(opening), strings.Replace(adds("u:2", 1, 8), `"n":1`, `"n":7`, 1))
+	const refused, taken = `replica "a" lacks positions from 3 on (unflushed)`, `"state":{"k":{"count":8}}`
+	for name, c := range map[string]struct {
+		tail         source.Tail
+		others, want string
+	}{
+		"silent":                 {source.Silent, "", refused},
+		"live":                   {source.Live, "", "has another payload for it, at position 3"},
+		"sealed":                 {source.Sealed, "", taken},
+		"silent, beside a third": {source.Silent, counted("c", garbled...), taken},
+	} {
+		room := &lagging{Source: roomOf(counted("a", opening...) + counted("b", garbled...) + c.others)}
+		if room.SetTail("r", "a", c.tail); c.tail == source.Live {
+			sound := strings.Replace(counted("a", adds("u:2", 1, 2)), `"pos":1`, `"pos":3`, 1)
+			room.rest = []history.Record{Must(new(lines.Parser).Parse([]byte(sound))).Record}
+		}
+		if got := rebuilt(t, room, "b", kv.Reducer{}); !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
@@ -147,7 +148,32 @@ func (p *path) findRivals() (rivals, error) {
 		}
 	}
 	maps.DeleteFunc(h.rivals, func(dot history.Dot, others []history.Place) bool { return len(others) == 1 && h.seconded.Has(dot) })
-	return h.rivals, nil
+	return h.rivals, h.requireNoSilentPeer(p)
+}
+
+// requireNoSilentPeer fails if no other replica has an event's payload, and a silent one may yet send another.
+// A log that may only be the path's former name is no peer, unless it is still a member.
+func (h *hearing) requireNoSilentPeer(p *path) error {
+	alone, room := history.NewCut(h.origins), p.forest.Room
+	for _, given := range h.given {
+		alone = alone.Union(given.Without(h.seconded))
+	}
+	var tails []source.Missing
+	for _, l := range room.Logs {
+		isFormerName := h.names[l] == h.names[p.legs[len(p.legs)-1].Log] && !slices.Contains(room.Members, l.Replica)
+		if isFormerName || l.Tail != source.Silent && l.Tail != source.Unreachable {
+			continue
+		}
+		if saved, err := l.ProgressAt(l.End); err != nil {
+			return err
+		} else if !saved.Cut.Contains(alone) {
+			tails = append(tails, scope.Tail(l, 0))
+		}
+	}
+	if len(tails) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, which may have another payload for an event that no other replica has saved", inspect.Lacking(tails))
 }
 
 // hasOwnPayload reports whether a record is of an event, and has nothing but that in its payload.

@@ -83,7 +83,7 @@ type rebuilder struct {
 
 // Replica rebuilds the state that a replica has now, or had at its close.
 func Replica(ctx context.Context, src source.Source, q Query) (rebuilt *Result, err error) {
-	span := verdict.Span{Room: q.Room, Replicas: []string{q.Replica}, AtItsEnd: true}
+	span := verdict.Span{Room: q.Room, Replicas: []string{q.Replica}, AtItsEnd: true, HearsPeers: true}
 	err = inspect.ReadCovered(source.InBulk(source.ForQuestion(ctx, nil)), src, span, func(room *timeline.Room, covered *verdict.Coverage) error {
 		if _, err := ask.FindLogs(room, q.Replica); err != nil {
 			return err

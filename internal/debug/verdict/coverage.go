@@ -21,7 +21,9 @@ type Span struct {
 	Replicas     []string // all the room's, if empty
 	Since, Until Bound
 	// AtItsEnd is for one replica, in place of bounds. The reader follows its lineage, and speaks only for nothing having come after that.
-	AtItsEnd   bool
+	AtItsEnd bool
+	// HearsPeers says that it holds that replica's records against the others', so those that are live are flushed with it.
+	HearsPeers bool
 	CacheBytes int // for the records that the reader keeps
 }
 
@@ -39,6 +41,9 @@ func Cover(ctx context.Context, src source.Source, v *scope.View, span Span) (*C
 	c := &Coverage{in: in, atItsEnd: span.AtItsEnd}
 	if span.Until.IsZero() {
 		err := c.measure(v.FreshHead(ctx, in.Replicas))
+		if err == nil && span.HearsPeers {
+			err = c.flushPeers(ctx)
+		}
 		if err != nil || len(in.Replicas) == 0 || span.AtItsEnd {
 			return c, err
 		}
@@ -53,6 +58,19 @@ func Cover(ctx context.Context, src source.Source, v *scope.View, span Span) (*C
 		return c, nil
 	}
 	return c, c.measure(v.FreshHead(ctx, slices.Concat(awaited, c.Replicas)))
+}
+
+func (c *Coverage) flushPeers(ctx context.Context) error {
+	replicas := slices.Clone(c.in.Replicas)
+	for _, l := range c.Room.Logs {
+		if l.Tail == source.Live && !slices.Contains(c.in.Replicas, l.Replica) {
+			replicas = append(replicas, l.Replica)
+		}
+	}
+	if len(replicas) == len(c.in.Replicas) {
+		return nil
+	}
+	return c.measure(c.in.view.FreshHead(ctx, replicas))
 }
 
 func (c *Coverage) measure(head source.Head, err error) error {
