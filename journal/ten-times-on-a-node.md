@@ -58,7 +58,7 @@ With a node down the goal is missed. There one of the two that were left lost th
 - **A connection** has five goroutines, and about 35 KB of stacks.
 - **An opening beside a backlog** has the nodes spell out the last run's tail, in the class that has no limit. That took 0.7 to 1.5 cores for some seconds in two overloads.
 - **What grows with time.** A local day of seven minutes with deploys every 45 s overloaded its cores, and says nothing. On separate machines [expiry fell behind](bugs/expiry-falls-behind-a-short-retention.md).
-- **Fault schedule 700860021** fails, and did before these changes. After a drain, two of its three nodes lie in one zone, and its last step loses that zone. That looks like a fault of the schedule, which is unchanged.
+- **Fault schedule 700860021** fails, and did before these changes. After a drain, two of its three nodes lie in one zone, and its last step loses that zone. That looks like a fault of the schedule, which is unchanged. Its question then ends in a timeout and not a refusal only because the simulation's own four minutes have gone by, in a wait for a save.
 
 ## Wrong guesses
 

@@ -7,14 +7,17 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-// starveRepair leaves n0 down and 30,000 records behind, where no round of repair ends soon, as in an overload.
-func (r *rig) starveRepair() {
+// starveRepair leaves n0 down and 10,000 records behind, where no round of repair ends soon, as in an overload.
+func (r *rig) starveRepair(stopsInOrder bool) {
 	r.awaitWhole()
 	time.Sleep(time.Second)
+	if stopsInOrder {
+		r.hosts["n0"].node.ShowLastWear() // nothing is being recorded
+	}
 	r.kill("n0")
-	r.record("r", 1, 30000, "x")
+	r.record("r", 1, 10000, "x")
 	r.cut("n1", "n2")
-	r.pace.Store(int64(50 * time.Microsecond))
+	r.pace.Store(int64(150 * time.Microsecond))
 	r.Cleanup(func() { r.pace.Store(0); time.Sleep(10 * time.Second) })
 }
 
@@ -23,22 +26,32 @@ func (r *rig) awaitVote(name string) {
 }
 
 func TestANodeWhoseDiskIsProvedIntactWaitsForNoRepair(t *testing.T) {
-	withClusterAs(t, 3, keepingADay, func(r *rig) {
-		r.record("closed", 1, 10, "y")
-		r.starveRepair()
-		r.start("n0")
-		r.awaitVote("n0")
-		Equal(t, "it has yet to fetch what it missed", r.holds("n0", "r") < 30000, true)
-		r.kill("n1")
-		r.expect("closed", "y1-10 closed")
-		r.expect("r", "x1-30000 closed")
-	})
+	for _, movesInOrder := range []bool{false, true} {
+		withClusterAs(t, 3, keepingADay, func(r *rig) {
+			r.record("closed", 1, 10, "y")
+			if r.starveRepair(movesInOrder); movesInOrder {
+				r.reboot("n0")
+			}
+			r.start("n0")
+			r.awaitVote("n0")
+			Equal(t, "it has yet to fetch what it missed", r.holds("n0", "r") < 10000, true)
+			r.kill("n1")
+			r.expect("closed", "y1-10 closed")
+			r.expect("r", "x1-10000 closed")
+		})
+	}
 }
 
 func TestADiskThatMayHaveLostALifeIsNotIntact(t *testing.T) {
 	for doubt, cast := range map[string]func(r *rig){
-		"its machine has restarted": func(r *rig) { r.reboot("n0") },
-		"a peer has restarted":      func(r *rig) { r.kill("n2"); r.start("n2") },
+		"its machine has lost power": func(r *rig) { r.reboot("n0") },
+		"only an earlier life has stopped in order": func(r *rig) {
+			r.start("n0")
+			r.awaitReady("n0")
+			time.Sleep(time.Second)
+			r.reboot("n0")
+		},
+		"a peer has restarted": func(r *rig) { r.kill("n2"); r.start("n2") },
 		"one peer has heard a short life on another machine": func(r *rig) {
 			image, memory := r.snapshot("n0"), r.snapshotMemory("n0")
 			r.reboot("n0")
@@ -52,22 +65,22 @@ func TestADiskThatMayHaveLostALifeIsNotIntact(t *testing.T) {
 		},
 	} {
 		withClusterAs(t, 3, keepingADay, func(r *rig) {
-			r.starveRepair()
+			r.starveRepair(doubt != "its machine has lost power")
 			cast(r)
 			r.start("n0")
 			r.awaitVote("n0")
-			Equal(t, "what it holds when it votes, if "+doubt, r.holds("n0", "r"), 30000)
+			Equal(t, "what it holds when it votes, if "+doubt, r.holds("n0", "r"), 10000)
 		})
 	}
 }
 
-func TestOpenBugANodeWhoseMachineRestartsWaitsForNoRepair(t *testing.T) {
+func TestOpenBugANodeWhoseMachineLosesPowerWaitsForNoRepair(t *testing.T) {
 	OpenBug(t, "node-that-restarts-in-an-overload-never-votes")
 	withClusterAs(t, 3, keepingADay, func(r *rig) {
-		r.starveRepair()
+		r.starveRepair(false)
 		r.reboot("n0")
 		r.start("n0")
 		r.awaitVote("n0")
-		Equal(t, "it has yet to fetch what it missed", r.holds("n0", "r") < 30000, true)
+		Equal(t, "it has yet to fetch what it missed", r.holds("n0", "r") < 10000, true)
 	})
 }

@@ -18,7 +18,9 @@ type contact struct {
 	rebornAt    uint64    // the map under which this node had last settled, when that one took a new incarnation
 	idle        bool      // it takes no records, and this node has fetched those that it had
 
-	knowsNoOtherLife bool // between the one that the disk ends with and this one: see intact.go
+	knowsNoOtherLife bool          // between the one that the disk ends with and this one: see intact.go
+	heardTheLast     bool          // wear of the former
+	lastShown        protocol.Wear // by its own last life, as that stopped
 }
 
 func (w *Wear) meet(name string, change func(*contact)) {

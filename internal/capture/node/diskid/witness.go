@@ -67,7 +67,7 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 		w.proven.Store(true)
 	}
 	if err == nil && reply.IsNextLife && reply.Most.Generation == w.atStart.Generation {
-		w.meet(peer.Name(), func(c *contact) { c.knowsNoOtherLife = true })
+		w.meet(peer.Name(), func(c *contact) { c.knowsNoOtherLife, c.heardTheLast = true, reply.HeardItsLast })
 	}
 	w.hearDoubt(peer.Name(), &reply)
 	return Word{Ready: reply.Votes, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken}, err
