@@ -131,7 +131,7 @@ func (r *Room) mendEqualKeys(out *Outcome) {
 // inheritDamage is for a lane that loads a state. Its values are known if some log is in just that one.
 func (r *Room) inheritDamage(l *lane, cut tops, state uint64) {
 	if i := slices.IndexFunc(r.lanes, func(other *lane) bool {
-		return !other.stateless && other.state+other.drift == state && other.cut.equals(cut)
+		return !other.stateless && other.holds() == state && other.cut.equals(cut)
 	}); i >= 0 {
 		l.damaged = slices.Clone(r.lanes[i].damaged)
 	} else {

@@ -63,3 +63,18 @@ func TestAKeyIsComparedAgainOnceItHasHealed(t *testing.T) {
 		t.Errorf("at a bad load: got %v", err)
 	}
 }
+
+func TestALoadIsHeldToWhatAllLogsHaveChangedOutsideEvents(t *testing.T) {
+	for loaded, want := range map[int]error{1: errStated, 7: nil} {
+		s := newScript("a", "b")
+		s.apply("ab", "x:1")
+		s.check("a", 7)
+		s.check("b", 7)
+		_, _ = s.send() // as above
+		s.room.NoteSplits(false)
+		s.restore("c", loaded, "x:1")
+		if _, err := s.send(); !errors.Is(err, want) {
+			t.Errorf("at a load of %d: got %v, want %v", loaded, err, want)
+		}
+	}
+}

@@ -122,7 +122,7 @@ func (r *Room) dropRulesIfEqual(out *Outcome) {
 	for _, l := range r.lanes {
 		if l.retired {
 			continue
-		} else if l.stateless || !l.cut.equals(r.known) || last != nil && (l.state != last.state || l.build != last.build) {
+		} else if l.stateless || !l.cut.equals(r.known) || last != nil && (l.holds() != last.holds() || l.build != last.build) {
 			return
 		}
 		last = l
