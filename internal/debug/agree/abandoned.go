@@ -23,13 +23,13 @@ func (a *Agreement) requireAbandonedEqual() error {
 		} else if before {
 			continue
 		}
-		for _, require := range []func(*facts.End) error{a.requireLateLifeMatched, a.requireNoOldHole, a.requireLikeItsSuccessor} {
+		for _, require := range []func(*facts.End) error{a.requireLateLifeMatched, a.requireLikeItsSuccessor} {
 			if err := require(e); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return a.requireNoOldHole()
 }
 
 func (a *Agreement) requireLateLifeMatched(e *facts.End) error {
@@ -46,17 +46,18 @@ func (a *Agreement) requireLateLifeMatched(e *facts.End) error {
 		"the log of replica %q began in a running room, and matched no other before its restore at position %d", e.Life.Begins.Replica, e.Pos+1)})
 }
 
-// requireNoOldHole doubts that a parent only came late, if the life went without it for longer than its grace.
-func (a *Agreement) requireNoOldHole(e *facts.End) error {
+// requireNoOldHole doubts that a parent only came late, if a lineage went without it for longer than its grace and was then replaced.
+// That may lie past the range, which has the hole all the same.
+func (a *Agreement) requireNoOldHole() error {
 	for _, incident := range a.Incidents {
 		for _, s := range incident.Splits {
-			if s.Kind != judge.Skip || a.BySplit[s] != nil || a.Extent.At(s.Shown()) != e.Life || !a.Holds(e, incident, s.Side) {
+			if s.Kind != judge.Skip || a.BySplit[s] != nil {
 				continue
 			}
-			if lasted, err := a.SeemsToLastThrough(s.Shown(), e.Pos); err != nil {
+			if life, err := a.ReplacedWithAnOldHole(s, incident); err != nil {
 				return err
-			} else if lasted {
-				return ruling.Undecided("replica %q went on without event %s, and got it only after its restore at position %d", e.Life.Begins.Replica, s.ID, e.Pos+1)
+			} else if life != nil {
+				return ruling.Undecided("replica %q went on without event %s, and got it only after its restore at position %d", life.Begins.Replica, s.ID, life.End+1)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -84,4 +85,31 @@ func (f *Facts) SeemsToLastThrough(shown history.Place, later history.Pos) (bool
 	}
 	last, err := first.Log.At(later)
 	return err == nil && scope.SeemsAGraceApart(first, last), err
+}
+
+// ReplacedWithAnOldHole returns a life on a skip's side that another state has replaced, when its lineage seemed to have had the hole for its grace, or nil.
+func (f *Facts) ReplacedWithAnOldHole(skip *judge.Split, incident *judge.Incident) (*lineage.Life, error) {
+	dot := f.Origins.Dot(skip.ID)
+	for _, e := range f.holders(incident, skip.Side) {
+		if cut, err := f.CutOf(e); err != nil {
+			return nil, err
+		} else if cut.Has(dot) {
+			continue
+		}
+		if before, err := f.BeforeRange(e.Place()); err != nil {
+			return nil, err
+		} else if before {
+			continue
+		}
+		replaced, err := f.Sequel().ReplacedWithout(e.Life, dot)
+		if err != nil {
+			return nil, err
+		}
+		for _, life := range replaced {
+			if lasted, err := scope.SeemsToLast(skip.Shown(), life); lasted || err != nil {
+				return life, err
+			}
+		}
+	}
+	return nil, nil
 }

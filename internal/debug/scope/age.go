@@ -21,6 +21,29 @@ func SeemsAGraceApart(first, last *timeline.Entry) bool {
 	return time.Unix(0, last.Time).Sub(time.Unix(0, first.Time)) >= Grace
 }
 
+// SeemsToLast is SeemsAGraceApart for a lineage, from one of its places to a life's end. Each life goes by its own clock.
+func SeemsToLast(shown history.Place, life *lineage.Life) (bool, error) {
+	var lasted time.Duration
+	for through := life.End; life != nil && lasted < Grace; life, through = life.Source, life.From.Pos {
+		from, isFirst := life.FirstRecord(), life.Begins.Replica == shown.Replica && life.Base <= shown.Pos
+		if isFirst {
+			from = max(from, shown.Pos)
+		}
+		if from <= through {
+			first, failed := life.Log.At(from)
+			last, err := life.Log.At(through)
+			if err = cmp.Or(failed, err); err != nil {
+				return false, err
+			}
+			lasted += max(time.Duration(last.Time-first.Time), 0)
+		}
+		if isFirst {
+			break
+		}
+	}
+	return lasted >= Grace, nil
+}
+
 // pauses adds up those between some records. The longest may be a step of the clock, and proves nothing.
 type pauses struct{ total, longest time.Duration }
 

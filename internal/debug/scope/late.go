@@ -68,6 +68,19 @@ func (s *Sequel) Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, 
 	return late, err
 }
 
+// ReplacedWithout returns the lives that go on from one's last state, itself included, and that another state replaces while they lack an event.
+func (s *Sequel) ReplacedWithout(from *lineage.Life, dot history.Dot) (lives []*lineage.Life, _ error) {
+	hole := history.NewCut(s.Room.Origins)
+	hole.Add(dot)
+	err := s.follow(from, hole, func(life *lineage.Life, _, lacking *history.Cut) (bool, error) {
+		if lacking.Size() > 0 && life.Replaced && life.Restart() == nil && life.Through(life.End, from.Begins) {
+			lives = append(lives, life)
+		}
+		return true, nil
+	})
+	return lives, err
+}
+
 // follow visits each life in which a replica goes on without some events, with those that it lacks before and after, until told to stop.
 func (s *Sequel) follow(life *lineage.Life, holes *history.Cut, visit func(life *lineage.Life, before, after *history.Cut) (more bool, _ error)) error {
 	type stage struct {

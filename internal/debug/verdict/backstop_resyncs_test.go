@@ -93,6 +93,42 @@ func TestAResyncFromBeforeASkipBringsNoAgreement(t *testing.T) {
 	p.want(t, "undecided")
 }
 
+// The hole lasts six steps before b's move, and six after it. Its cuts own up to that, so no hash contradicts another.
+func TestAHoleIsTimedAlongItsLineageForEveryQuestion(t *testing.T) {
+	for _, next := range []string{"", "b", "b2"} {
+		for step, want := range map[time.Duration]string{time.Second: "undecided", time.Second / 2: "agree"} {
+			p, a, b := newPlay()
+			openEmpty(a, b)
+			stored, hole := a.frozen(), [][]string{{"kim:1", "kim:1"}}
+			events := []deed{a.makeAs("kim", "k+1")}
+			goOn := func() {
+				for range 6 {
+					events = append(events, a.makeAs("kim", "n+1"))
+					b.apply(events[len(events)-1])
+				}
+			}
+			goOn()
+			early := p.page(a, b)
+			if next != "" {
+				b.log("check", "state")["except"] = hole
+				former := b.frozen()
+				if next != b.name {
+					b = p.cast(next)
+				}
+				b.loads(former, len(former.records))["except"] = hole
+			}
+			goOn()
+			late := p.page(a, b)
+			b.loads(stored, 1)
+			b.apply(events...)
+			p.spaceOut(step)
+			for _, q := range []verdict.Query{{}, early, late, {Until: at("b:4")}} {
+				p.want(t, want, q)
+			}
+		}
+	}
+}
+
 func TestOwnHashesAreComparedOnceASkipHasExpired(t *testing.T) {
 	p, a, b := newPlay()
 	a.make("k=1")
