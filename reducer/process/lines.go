@@ -47,15 +47,15 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// reach is an event's Beyond, Reached, Confined, Unwatched, Ordered, Threw and Others: what a caller asks about how far an answer holds.
+// reach is an event's Beyond, Reached, Confined, Unwatched, Ordered, Threw, Deferred and Others: what a caller asks about how far an answer holds.
 type reach struct {
-	beyond, reached, confined, unwatched, ordered, threw *bool
-	others                                               *[]string
-	isExact                                              bool // the answer's decimals must not be rounded
+	beyond, reached, confined, unwatched, ordered, threw, deferred *bool
+	others                                                         *[]string
+	isExact                                                        bool // the answer's decimals must not be rounded
 }
 
 func reachOf(event reducer.Event) reach {
-	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Others, event.Exact}
+	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Deferred, event.Others, event.Exact}
 }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
@@ -72,6 +72,9 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 	c.holds = said.holds
 	if asked.threw != nil {
 		*asked.threw = said.threw
+	}
+	if asked.deferred != nil {
+		*asked.deferred = said.deferred
 	}
 	switch after, rejected := said.after, said.rejected; {
 	case canon.IsText(rejected) && canon.IsNull(after):
@@ -107,8 +110,8 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 
 // members are those of an answer.
 type members struct {
-	after, rejected                                    []byte
-	holds, threw, beyond, reached, confined, unwatched bool
+	after, rejected                                              []byte
+	holds, threw, deferred, beyond, reached, confined, unwatched bool
 }
 
 func readMembers(answer []byte) (m members) {
@@ -122,6 +125,8 @@ func readMembers(answer []byte) (m members) {
 			m.holds = isTrue
 		case "threw":
 			m.threw = isTrue
+		case "deferred":
+			m.deferred = isTrue
 		case "beyond":
 			m.beyond = isTrue
 		case "reached":

@@ -1,11 +1,15 @@
-import { instanceAt } from "./form.js";
+import { instanceAt, logInstanceAt, logInstancesWord, plainKeysWord } from "./form.js";
 import { eachValue, replace, type Inputs } from "./inputs.js";
-import { passForPlain } from "./json.js";
+import { isDateText, passForPlain } from "./json.js";
+import { isBranch } from "./layout.js";
 
-let looks = 0;
+/** All looks, and those of them for a member that no plain object has. */
+const looks = { any: 0, members: 0 };
 
 function note<Found>(name: PropertyKey, found: Found): Found {
-  if (name !== "toJSON" && name !== Symbol.toStringTag) looks++; // recording asks for those
+  if (name === "toJSON" || name === Symbol.toStringTag) return found; // recording asks for those
+  looks.any++;
+  if (typeof name === "string" && !(name in Object.prototype)) looks.members++;
   return found;
 }
 
@@ -38,15 +42,63 @@ function spied(value: unknown): unknown {
  * Reports whether a run asks a value for what only its class could have told: a member that it lacks, or its ancestry.
  * Other values than objects are watched only where their form says, since V8 is slow to shift a list that is.
  */
-export function looksForClass(form: string[], run: (disguise: (inputs: Inputs) => void) => void): boolean {
-  const [earlier, words] = [looks, new Set(form)];
+export function looksForClass(form: string[], run: Run): boolean {
+  const words = new Set(form);
+  return looksAt("any", (value, field) => isObject(value) || (words.size > 1 && words.has(instanceAt(field))), run);
+}
+
+/**
+ * The same for those values only that are like an instance which the log has held. What such a run makes of the JSON may be
+ * just what a build does that never looks, so it can't even confirm a record. Immer asks every object for its ancestry.
+ */
+export function needsClass(form: string[], keysGiven: number, kind: keyof typeof looks, run: Run): boolean {
+  const words = new Set(form.filter((word) => word.startsWith(logInstancesWord)));
+  if (words.size === 0 || form.includes(plainKeysWord(keysGiven))) return false;
+  return looksAt(kind, (value, field) => (isObject(value) && words.has(logInstancesWord)) || words.has(logInstanceAt(value, field)), run);
+}
+
+type Run = (disguise: (inputs: Inputs) => void) => void;
+
+const isObject = (value: unknown): value is object => typeof value === "object" && !Array.isArray(value);
+
+function looksAt(kind: keyof typeof looks, isWatched: (value: unknown, field: string) => boolean, run: Run): boolean {
+  const earlier = looks[kind];
   run((inputs) => {
     eachValue(inputs, (holder, key, field) => {
       const value = holder[key];
-      if (value === null || value === undefined) return;
-      if (typeof value === "object" && !Array.isArray(value)) Object.setPrototypeOf(value, objectSpy);
-      else if (words.size > 1 && words.has(instanceAt(field))) replace(holder, key, spied(value));
+      if (value === null || value === undefined || !isWatched(value, field)) return;
+      if (isObject(value)) Object.setPrototypeOf(value, objectSpy);
+      else replace(holder, key, spied(value));
     });
   });
-  return looks > earlier;
+  return looks[kind] > earlier;
+}
+
+/** A log that has had more kinds of instances than this is taken to have had any object as one. */
+const maxKinds = 8;
+
+/** The instances that a log's state has had. Another build may ask for any key, so all values count. */
+export class InstanceKinds {
+  readonly #words = new Set<string>();
+  #objects = 0;
+
+  get form(): string[] {
+    return [...this.#words].sort();
+  }
+
+  /** It takes a value that `toJSON` has taken. */
+  add(value: unknown, field = ""): void {
+    if (typeof value !== "object" || value === null) return;
+    const hasOwnForm = "toJSON" in value && typeof value.toJSON === "function";
+    const json = hasOwnForm ? (value as { toJSON(): unknown }).toJSON() : value;
+    if (hasOwnForm ? !isDateText(json) : !Array.isArray(value) && !isBranch(value)) this.#note(logInstanceAt(json, field), isObject(json));
+    if (Array.isArray(json)) for (const element of json) this.add(element, field);
+    else if (isObject(json)) for (const [name, inner] of Object.entries(json)) this.add(inner, name);
+  }
+
+  #note(word: string, isOfObject: boolean): void {
+    if (this.#words.has(word)) return;
+    if (isOfObject) this.#words.add(++this.#objects > maxKinds ? logInstancesWord : word);
+    else if (this.#words.size < 2 * maxKinds) this.#words.add(word);
+  }
 }

@@ -8,6 +8,11 @@
 //   ~3k1p0z        Such a field held an object that inherits nothing.
 //   #3k1p0z        A field with such a name has held a Date in some value of this log, which the event needn't list. A lone # is any field.
 //   %3k1p0z        The same for the event's payload.
+//   &1x9k2f        An object with such names has been an instance in some value of this log. A lone & is any value.
+//   &@3k1p0z       Such a field has held one that was recorded as a text, a number or a list.
+//   !3             With those: the event listed so many keys, and read no instance.
+//   =              The inputs held some object twice.
+//   /2.0           The fields that lead to an immutable state's parts had these places among their objects' fields.
 //
 // Names such as "7" are left out of a hash and an order, since JavaScript always has those first.
 import { put } from "./layout.js";
@@ -100,17 +105,26 @@ export function undefinedIn(object: Fields): string[] {
   return lost.map((name) => `${hash}+${Buffer.from(name).toString("base64url")}`);
 }
 
-/** Gives a form's other words, or nothing if it has none of those. */
-export function withoutUndefined(form: string[]): string[] | undefined {
-  const others = form.filter((word) => !word.includes("+"));
-  return others.length < form.length ? others : undefined;
+/**
+ * A form doesn't say which of several like objects had an undefined field. This reports whether a run ends as wanted with none of
+ * them, and with enough mixtures that each of any two is once alone in having it. A run passes its choice to `inForm`.
+ */
+export function holdsWhereverUndefined(form: string[], endsAsWanted: (hasField: (nth: number) => boolean) => boolean): boolean {
+  if (!form.some((word) => word.includes("+"))) return true;
+  let places = 0;
+  if (!endsAsWanted((nth) => ((places = Math.max(places, nth + 1)), false))) return false;
+  for (let bit = 0; 2 ** bit < places; bit++) {
+    if (![0, 1].every((side) => endsAsWanted((nth) => (nth >> bit) % 2 === side))) return false;
+  }
+  return true;
 }
 
 /**
  * Gives a copy of a recorded value in a form. It moves fields from where they are, and not from where they would be if sorted.
  * So a debugger that shuffles them, to see whether their order matters, still gets another order each time.
  */
-export function inForm(recorded: unknown[], form: string[]): unknown[] {
+export function inForm(recorded: unknown[], form: string[], hasField: (nth: number) => boolean = () => true): unknown[] {
+  let places = 0;
   const wordsWith = (sign: string): string[][] => form.filter((word) => word.includes(sign)).map((word) => word.split(sign));
   const parsePlaces = (places: string): number[] => places.split(".").map((place) => parseInt(place, 36));
   const turns = new Map(wordsWith(":").map(([hash, places = ""]) => [hash, { all: places.split(",").map(parsePlaces), taken: 0 }]));
@@ -125,7 +139,7 @@ export function inForm(recorded: unknown[], form: string[]): unknown[] {
     const moved = turn?.all[turn.taken++ % turn.all.length]?.map((place) => names[indices + place]) ?? [];
     for (const name of [...moved, ...names]) if (name !== undefined) put(object, name, null);
     for (const name of asRecorded) put(object, name, copy((value as Fields)[name]));
-    for (const name of lost.get(hash) ?? []) if (!Object.hasOwn(object, name)) put(object, name, undefined);
+    for (const name of lost.get(hash) ?? []) if (!Object.hasOwn(object, name) && hasField(places++)) put(object, name, undefined);
     return object;
   };
   return recorded.map(copy);
@@ -135,6 +149,16 @@ export const instancesWord = "@";
 
 /** The field of a key's value or a payload has no name, and a list's elements have that of the list. */
 export const instanceAt = (field: string): string => wordAt(instancesWord, field);
+
+export const [logInstancesWord, twiceWord, trunkWord] = ["&", "=", "/"];
+
+export const plainKeysWord = (keys: number): string => `!${keys}`;
+
+/** For an instance that is recorded as this JSON, in some field. */
+export function logInstanceAt(json: unknown, field: string): string {
+  if (typeof json !== "object" || json === null || Array.isArray(json)) return logInstancesWord + instanceAt(field);
+  return logInstancesWord + shapeOf(Object.keys(json).filter((name) => (json as Fields)[name] !== undefined)).hash;
+}
 
 export const [bareWord, stateDatesWord, payloadDatesWord] = ["~", "#", "%"];
 

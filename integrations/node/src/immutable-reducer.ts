@@ -1,12 +1,13 @@
 import type { Readable, Writable } from "node:stream";
 import { within } from "./bounded.js";
+import { needsClass } from "./classes.js";
 import { Mixture, recordedMixture } from "./dates.js";
 import type { AnyReducer, ImmutableReducer } from "./ending.js";
-import { withoutUndefined } from "./form.js";
-import { ImmutableReplay, type Outcome, type Variation } from "./immutable-replay.js";
+import { holdsWhereverUndefined, twiceWord } from "./form.js";
+import { ImmutableReplay, type Outcome, type Reading, type Variation } from "./immutable-replay.js";
 import { Layout, restKey, type Branch } from "./layout.js";
 import { conversionsMark, datesMark, formIn, instancesMark, nullsMark, sharingMark } from "./marks.js";
-import { guess, Rejected, serveLines } from "./reducer.js";
+import { confirmsNothing, deferral, guess, Rejected, serveLines } from "./reducer.js";
 import { member } from "./state.js";
 
 interface Request {
@@ -34,25 +35,30 @@ export function serveImmutableReducer<Tree, Action>(reducer: ImmutableReducer<Tr
 
 function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = "" }: Request): string {
   const form = formIn(build);
-  const replay = new ImmutableReplay(layout, reducer, payload, before, form);
+  const inReading = (reading: Reading) => new ImmutableReplay(layout, reducer, payload, before, form, reading);
+  const replay = inReading({});
+  const { twins } = replay;
   const outcome = replay.run();
   const mixture = recordedMixture(form);
-  const likeliest = mixture ? new ImmutableReplay(layout, reducer, payload, before, form, mixture).run() : outcome;
+  const apart = mixture ? inReading({ mixture }).run() : outcome;
+  const together = twins.isEmpty ? apart : inReading({ mixture, twins }).run();
+  const likeliest = form.includes(twiceWord) ? together : apart;
   if (!likeliest) return unknown;
+  if (needsClass(form, Object.keys(before).length, "members", (spy) => inReading({ spy }).run())) return confirmsNothing(before);
   const after = `{${Array.from(likeliest.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
-  if (!outcome || (mixture && !replay.endAlike(outcome, likeliest))) return guess(after) + unwatched;
+  const asGuess = guess(after) + unwatched + deferral(likeliest.thrown?.error);
+  if (!outcome || ![apart, together].every((other) => other === outcome || replay.endAlike(outcome, other))) return asGuess;
   // What passes for all of a collection may be only some of it in a rebuilt state, which may have a rest too.
   const mayLackKeys = layout.parts.some((part) => part.isCollection && replay.hasAll(part)) || !(Object.hasOwn(before, restKey) || layout.partOf(restKey));
   const reach = mayLackKeys ? unwatched : `,"confined":true`;
   const isDisguised = disguises.some((mark) => build.includes(mark));
-  const bare = withoutUndefined(form);
-  const goesByUndefined = () => bare && !replay.endAlike(outcome, new ImmutableReplay(layout, reducer, payload, before, bare).run());
-  const others = variations(layout, replay, outcome, build);
+  const goesByUndefined = () => !holdsWhereverUndefined(form, (hasField) => replay.endAlike(outcome, inReading({ hasField }).run()));
+  const others = variations(replay, outcome, build);
   const varies = (again: ImmutableReplay, ways: Variation[]) => ways.some((way) => !replay.endAlike(outcome, again.run(way)));
   const texts = new Mixture(() => false);
-  const readsDate = () => build.includes(datesMark) && (varies(new ImmutableReplay(layout, reducer, payload, before, form, texts), [{}, ...others]) || texts.read.size > 0);
-  if (isDisguised || goesByUndefined() || varies(replay, others) || readsDate()) return guess(after) + unwatched;
-  if (outcome.thrown?.error instanceof Rejected) return `${member("rejected", outcome.thrown.error.message)},"threw":true${reach}`;
+  const readsDate = () => build.includes(datesMark) && (varies(inReading({ mixture: texts }), [{}, ...others]) || texts.read.size > 0);
+  if (isDisguised || goesByUndefined() || varies(replay, others) || readsDate()) return asGuess;
+  if (outcome.thrown?.error instanceof Rejected) return `${member("rejected", outcome.thrown.error.message)},"threw":true${deferral(outcome.thrown.error)}${reach}`;
   return `"after":${after},"beyond":false${outcome.thrown ? `,"threw":true` : ""}${reach}`;
 }
 
@@ -60,10 +66,10 @@ function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = 
  * Gives the other ways in which the replica may have held these values. A record's order of members is only right for its own
  * values, so an outcome that goes by that order can confirm the record, and nothing else.
  */
-function variations(layout: Layout, replay: ImmutableReplay, { after }: Outcome, build: string): Variation[] {
+function variations(replay: ImmutableReplay, { after }: Outcome, build: string): Variation[] {
   const found: Variation[] = build.includes(nullsMark) ? [{ hasNulls: true }] : [];
   const members = replay.mostMembers;
-  if (members > 1 || layout.parts.some((part) => !part.isCollection && !replay.hasAll(part))) found.push({ hasLists: true, reorder: (names) => names.toReversed() });
+  found.push({ hasLists: true, reorder: (names) => names.toReversed() });
   // Five shuffles give all the other orders of three members. Few orders may round a sum otherwise, so that takes more.
   const mayBeRounded = [...after.values()].some((json) => /\d\.\d/.test(json));
   const shuffles = members < 3 ? 0 : members === 3 ? 5 : mayBeRounded ? 23 : 1;

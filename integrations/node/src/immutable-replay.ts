@@ -3,7 +3,9 @@ import type { Mixture } from "./dates.js";
 import { endingOf, type AnyReducer, type Ending } from "./ending.js";
 import { isSameJSON, toJSON } from "./json.js";
 import { allKey, own, put, restKey, wholeKey, type Branch, type Layout, type Part } from "./layout.js";
-import { inForm } from "./form.js";
+import { inForm, trunkWord } from "./form.js";
+import type { Inputs } from "./inputs.js";
+import { Twins } from "./sharing.js";
 import { isInherited, watch } from "./watch.js";
 
 export interface Outcome {
@@ -14,12 +16,24 @@ export interface Outcome {
 
 /** Another reading of what no record says. */
 export interface Variation {
-  /** Gives a collection's members in another order. */
+  /** Gives a collection's members, and the fields of the objects that lead to parts, in another order. */
   reorder?: (names: string[]) => string[];
   /** A part that wasn't given is a list, and not an object. */
   hasLists?: boolean;
   /** A member that is given as absent is `null`. */
   hasNulls?: boolean;
+}
+
+/** How a replay's values differ from those that the form gives. */
+export interface Reading {
+  /** It is told which dates the runs read. */
+  mixture?: Mixture;
+  /** These are one object. */
+  twins?: Twins;
+  /** Has some values watched. */
+  spy?: (inputs: Inputs) => void;
+  /** As for `inForm`. */
+  hasField?: (nth: number) => boolean;
 }
 
 /** It is made once, since a stack trace is slow. */
@@ -30,7 +44,7 @@ export class ImmutableReplay {
   readonly #reducer: AnyReducer;
   readonly #before: Branch;
   readonly #form: string[];
-  readonly #mixture: Mixture | undefined;
+  readonly #reading: Reading;
   /** The action, the rest and each part. */
   readonly #recorded: unknown[];
   /** Runs share a copy of them, so that it is made, and frozen by Immer, only once. */
@@ -38,26 +52,34 @@ export class ImmutableReplay {
   /** The JSON of that copy. */
   readonly #asGiven: string;
 
-  /** A mixture is told which dates its runs read. */
-  constructor(layout: Layout, reducer: AnyReducer, payload: unknown, before: Branch, form: string[], mixture?: Mixture) {
+  constructor(layout: Layout, reducer: AnyReducer, payload: unknown, before: Branch, form: string[], reading: Reading = {}) {
     this.#layout = layout;
     this.#reducer = reducer;
     this.#before = before;
     this.#form = form;
-    this.#mixture = mixture;
+    this.#reading = reading;
     this.#recorded = [payload, ...layout.group(before)];
     this.#inputs = this.#newInputs();
     this.#asGiven = JSON.stringify(this.#inputs);
   }
 
   #newInputs(): unknown[] {
-    const [payload, ...values] = inForm(this.#recorded, this.#form);
-    if (!this.#mixture) return [payload, ...values];
-    const names = [restKey, ...this.#layout.parts.map((part) => part.name)];
-    const inputs = { payload, before: values as unknown as Branch, names, collections: values.filter((_, i) => this.#layout.parts[i - 1]?.isCollection) };
-    this.#mixture.disguise(inputs);
-    freeze(inputs); // or Immer would, and so read every date
-    return [inputs.payload, ...values];
+    const { mixture, twins, spy, hasField } = this.#reading;
+    const inputs = this.#named(inForm(this.#recorded, this.#form, hasField));
+    twins?.share(inputs);
+    mixture?.disguise(inputs);
+    spy?.(inputs);
+    if (mixture) freeze(inputs); // or Immer would, and so read every date
+    return [inputs.payload, ...(inputs.before as unknown as unknown[])];
+  }
+
+  #named([payload, ...values]: unknown[]): Inputs {
+    const { parts } = this.#layout;
+    return { payload, before: values as unknown as Branch, names: [restKey, ...parts.map((part) => part.name)], collections: values.filter((_, i) => parts[i - 1]?.isCollection) };
+  }
+
+  get twins(): Twins {
+    return new Twins(this.#named(this.#inputs));
   }
 
   /** Reports whether all of a part is given. */
@@ -73,6 +95,8 @@ export class ImmutableReplay {
   /** Gives nothing if the run needs more, or if the keys or what it makes of them are no state of this layout. */
   run(variation: Variation = {}): Outcome | undefined {
     const [layout, [action, rest]] = [this.#layout, this.#inputs];
+    const { mixture, twins, spy } = this.#reading;
+    const places = this.#form.find((word) => word.startsWith(trunkWord))?.slice(1).split(".").map(Number);
     const needs = { more: false };
     const needMore = (): never => {
       needs.more = true;
@@ -80,14 +104,15 @@ export class ImmutableReplay {
     };
     try {
       const recorded = new Map(layout.parts.map((part) => [part, this.#valueOf(part)]));
-      if (this.#mixture) this.#mixture.isListening = true; // a date that is copied here counts as read
+      if (mixture) mixture.isListening = true; // a date that is copied here counts as read
       const given = new Map(layout.parts.map((part) => [part, this.#give(part, variation, needMore)]));
-      const { next, thrown } = endingOf(this.#reducer, layout.join(structuredClone(rest), (part) => given.get(part)), action);
-      if (this.#mixture) this.#mixture.isListening = false;
+      const tree = layout.join((twins ?? spy) && !mixture ? rest : structuredClone(rest), (part) => given.get(part), places, variation.reorder);
+      const { next, thrown } = endingOf(this.#reducer, tree, action);
+      if (mixture) mixture.isListening = false;
       const wasChanged = this.#renewIfChanged();
       const after = new Map<string, string>();
       const restJSON = toJSON(layout.rest(next));
-      if (restJSON !== toJSON(rest)) after.set(restKey, restJSON);
+      if (restJSON !== toJSON(wasChanged ? this.#inputs[1] : rest)) after.set(restKey, restJSON);
       for (const [part, was] of recorded) {
         const left = layout.at(next, part);
         if (left !== given.get(part) && !this.hasAll(part)) needMore();

@@ -1,6 +1,7 @@
 import { Patience } from "./bounded.js";
 import { Copier, isAlike } from "./copies.js";
 import { endingOf, type AnyReducer, type Ending, type ImmutableReducer } from "./ending.js";
+import { trunkWord } from "./form.js";
 import { ImmutableReplay } from "./immutable-replay.js";
 import { isOrdinary, toJSON } from "./json.js";
 import { hasNull, isNullMember, Layout, restKey, wholeKey, type Branch, type Part } from "./layout.js";
@@ -116,6 +117,8 @@ class Listing {
   begin(): void {
     const { view: { layout }, tracked, state } = this;
     if (layout.rest(state) !== undefined) tracked.get(restKey);
+    const places = layout.placesIn(state);
+    if (places) tracked.disguised.note(trunkWord + places.join("."));
     try {
       this.#trial = new Trial(layout, state, this.reducer, this.action);
     } catch {

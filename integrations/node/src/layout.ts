@@ -94,9 +94,39 @@ export class Layout {
     return prune(tree, this.#trunk);
   }
 
-  /** Puts a tree together. It changes `rest`. */
-  join(rest: unknown, partAt: (part: Part) => unknown): unknown {
-    return graft(rest, this.#trunk, partAt);
+  /** Puts a tree together. Each field that leads to a part has the place that `placesIn` gave, or else comes last. Then `reorder` has its say. */
+  join(rest: unknown, partAt: (part: Part) => unknown, places: number[] = [], reorder = (names: string[]) => names): unknown {
+    const left = places.toReversed();
+    const graft = (value: unknown, trunk: Trunk | Part): unknown => {
+      if (!(trunk instanceof Map)) return partAt(trunk);
+      if (trunk.size === 0) return value;
+      const others = isBranch(value) ? value : {};
+      const names = Object.keys(others).filter((field) => !trunk.has(field));
+      const placed = [...trunk.keys()].map((field, i) => ({ field, place: left.pop() ?? names.length + i }));
+      for (const { field, place } of placed.sort((a, b) => a.place - b.place)) names.splice(place, 0, field);
+      const grafted = new Map(Array.from(trunk, ([field, below]) => [field, graft(own(others, field), below)]));
+      const branch: Branch = {};
+      for (const field of reorder(names)) put(branch, field, trunk.has(field) ? grafted.get(field) : others[field]);
+      return branch;
+    };
+    return graft(rest, this.#trunk);
+  }
+
+  /** Gives the place of each field that leads to a part, or nothing if they all come last, in the order of the keys. */
+  placesIn(tree: unknown): number[] | undefined {
+    const found = { places: [] as number[], isUsual: true };
+    const note = (value: unknown, trunk: Trunk | Part): void => {
+      if (!(trunk instanceof Map) || !isBranch(value)) return;
+      const names = Object.keys(value).filter((field) => value[field] !== undefined);
+      for (const [i, field] of [...trunk.keys()].entries()) {
+        const place = Math.max(names.indexOf(field), 0);
+        found.places.push(place);
+        found.isUsual &&= place === names.length - trunk.size + i;
+      }
+      for (const [field, below] of trunk) note(value[field], below);
+    };
+    note(tree, this.#trunk);
+    return found.isUsual ? undefined : found.places;
   }
 
   /** Gives a tree like another, with its fields in their order, and with something else for each part and each other value. */
@@ -165,12 +195,4 @@ function prune(value: unknown, trunk: Trunk | Part | undefined): unknown {
     if (left !== undefined) put((rest ??= {}), field, left);
   }
   return rest;
-}
-
-function graft(rest: unknown, trunk: Trunk | Part, partAt: (part: Part) => unknown): unknown {
-  if (!(trunk instanceof Map)) return partAt(trunk);
-  if (trunk.size === 0) return rest;
-  const branch = isBranch(rest) ? rest : {};
-  for (const [field, below] of trunk) put(branch, field, graft(own(branch, field), below, partAt));
-  return branch;
 }

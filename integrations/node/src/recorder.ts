@@ -162,6 +162,7 @@ export class Recorder implements Sink {
   #firstFailure: Error | undefined;
   /** The next line is a log's first. */
   #opening = false;
+  #hasPromised = false;
   #closing = false;
   #closed = false;
   #exiting = false;
@@ -228,8 +229,22 @@ export class Recorder implements Sink {
     }
   }
 
+  /** Says that `open` will be awaited for every log. Otherwise only the first such call shows it, and until then this server's silence bears on all rooms. */
+  promiseToOpen(): void {
+    this.#hasPromised = this.#openings !== undefined;
+    this.#sendPromise();
+  }
+
+  /** To give up a load that never began does nothing else, in any release. */
+  #sendPromise(): void {
+    if (!this.#hasPromised || this.#closing) return;
+    this.#add(JSON.stringify({ room: "splitpoint", replica: "(none)", open: false }));
+    this.#flushSoon();
+  }
+
   enlist(log: OpenLog): void {
     if (this.#openings?.begin(nameOf(log)) === false) {
+      this.#hasPromised = false;
       this.report(new Error(`the log ${nameOf(log)} has begun without recorder.open, so answers may be wrong while this server is silent`));
     }
     this.find(log)?.replace?.();
@@ -493,6 +508,7 @@ export class Recorder implements Sink {
       }, this.#pauseMs).unref();
       this.#pauseMs = Math.min(2 * this.#pauseMs, longestPauseMs);
       for (const listener of this.lossListeners) listener();
+      this.#sendPromise();
     }
     if (this.#tally?.unname()) this.#returnToFormerTally();
     this.report(error);

@@ -45,6 +45,10 @@ function eachObject(value: unknown, visit: (object: object) => void): void {
 export class SharedObjects {
   #found: Map<object, { json: string; others: Iterable<string> }> | undefined;
 
+  get isEmpty(): boolean {
+    return !this.#found;
+  }
+
   add(object: object, others: Iterable<string>): void {
     this.#found ??= new Map();
     if (!this.#found.has(object)) this.#found.set(object, { json: JSON.stringify(object), others });
@@ -69,14 +73,70 @@ export class SharedObjects {
   }
 }
 
-/** Makes one object of those in a replay's values that are equal, which is the likeliest past of an event that changed a shared one. */
-export function shareEquals({ before }: Inputs): void {
-  const first = new Map<string, unknown>();
-  eachValue({ payload: null, before }, (holder, key) => {
+/** Notes whether an event's inputs hold any object twice. */
+export class Meetings {
+  anyTwice = false;
+  readonly #met = new Set<object>();
+
+  add(value: unknown): void {
+    if (!this.anyTwice) eachObject(value, (object) => (this.anyTwice ||= this.#met.size === this.#met.add(object).size));
+  }
+
+  /** A rejected event is kept for long. */
+  release(): void {
+    this.#met.clear();
+  }
+}
+
+/** The objects in a replay's inputs that are equal to another. The replica may have held them as one, which `===` would tell. */
+export class Twins {
+  /** By their turns in `eachValue`. */
+  readonly #found = new Map<number, { object: object; json: string }>();
+
+  /** It takes the inputs before they are run on. */
+  constructor(inputs: Inputs) {
+    const first = new Map<string, [number, object]>();
+    eachTurn(inputs, (turn, object) => {
+      const json = JSON.stringify(object);
+      const earlier = first.get(json);
+      if (earlier) this.#found.set(earlier[0], { object: earlier[1], json }).set(turn, { object, json });
+      else first.set(json, [turn, object]);
+    });
+  }
+
+  get isEmpty(): boolean {
+    return this.#found.size === 0;
+  }
+
+  /** Leaves out those that the run has changed in place. Had such a one been shared, the record would be marked. */
+  forgetChanged(): void {
+    for (const [turn, { object, json }] of this.#found) if (!isStill(object, json)) this.#found.delete(turn);
+  }
+
+  /** Makes one object of each set of them, in another copy of the inputs. */
+  readonly share = (inputs: Inputs): void => {
+    const first = new Map<string, object>();
+    eachTurn(inputs, (turn, object, put) => {
+      const json = this.#found.get(turn)?.json;
+      if (json === undefined) return;
+      if (first.has(json)) put(first.get(json));
+      else first.set(json, object);
+    });
+  };
+}
+
+function isStill(object: object, json: string): boolean {
+  try {
+    return JSON.stringify(object) === json;
+  } catch {
+    return false;
+  }
+}
+
+function eachTurn(inputs: Inputs, visit: (turn: number, object: object, put: (other: unknown) => void) => void): void {
+  let turn = 0;
+  eachValue(inputs, (holder, key) => {
     const value = holder[key];
-    if (typeof value !== "object" || value === null) return;
-    const json = JSON.stringify(value);
-    if (first.has(json)) replace(holder, key, first.get(json));
-    else first.set(json, value);
+    if (typeof value === "object" && value !== null) visit(turn++, value, (other) => { replace(holder, key, other); });
   });
 }

@@ -51,12 +51,21 @@ for (const style of ["keyed", "immutable"]) {
   });
 }
 
-test("a fetched instance of a class casts doubt", openBug("fetched-date-is-replayed-as-text"), async () => {
+test("a build that has lost a check against an instance of a class isn't reproduced", async () => {
   class End {
     constructor(readonly ms: number) {}
     get at(): Date {
       return new Date(this.ms);
     }
   }
-  assert.equal((await auction("keyed", "instance", false, [[2000], [2000]], undefined, new End(1000))).status("compare"), 3);
+  for (const style of ["keyed", "immutable"]) assert.equal((await auction(style, "instance", false, [[2000], [2000]], undefined, new End(1000))).status("compare"), 3);
+});
+
+test("a Date that v0.6 recorded casts doubt", openBug("fetched-date-is-replayed-as-text"), async () => {
+  const asItIsRecorded = { at: new Date(1000).toJSON() as unknown as Date };
+  const bid = { id: "o:1", payload: bidAt(2000) };
+  const [room, lot] = [newRoom("v0.6"), { end: asItIsRecorded } as Lot];
+  new Log(room.recorder, { room: "v0.6", replica: "r0", state: () => lot }).apply(bid, keyed(false));
+  await room.recorder.close();
+  assert.equal(room.run("compare", "--reducer-cmd", "node due.js keyed").status, 3);
 });

@@ -18,6 +18,7 @@ function play(recorder: Recorder, room: string, replica: string): Log<Counter> {
 
 test("with no registry, open waits for nothing and writes nothing", async () => {
   const { recorder } = newRoom("plain");
+  recorder.promiseToOpen();
   await recorder.open("plain", "a");
   assert.equal(recorder.lines, 0);
   await recorder.close();
@@ -56,14 +57,19 @@ test("a load waits for the registry or the nodes, and a silent server bears only
   play(home, "held", "a");
   await until(() => database.query("SELECT count(*) FROM splitpoint_runs") === "0");
   await hasty.close();
+  const awayPid = pidOfRecord();
+  const spare = start("spare", "25s", withPid);
+  spare.promiseToOpen();
+  await until(() => ![0, awayPid].includes(pidOfRecord()));
   assert.equal(await verdict("free"), "agree"); // for which each recorder has vouched, and so named its registry
 
-  process.kill(pidOfRecord(), "SIGSTOP");
+  for (const pid of [awayPid, pidOfRecord()]) process.kill(pid, "SIGSTOP");
   try {
     assert.deepEqual(await Promise.all([verdict("free"), verdict("held")]), ["agree", "refused"]);
   } finally {
-    process.kill(pidOfRecord(), "SIGCONT");
+    for (const pid of [awayPid, pidOfRecord()]) process.kill(pid, "SIGCONT");
   }
+  await spare.close();
   await away.close();
   assert.equal(await verdict("held"), "agree");
   await home.close(); // and nobody is left to read the registry

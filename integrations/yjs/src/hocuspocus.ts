@@ -64,6 +64,7 @@ export class Splitpoint implements Extension {
 
   constructor(options: SplitpointOptions) {
     this.#options = options;
+    options.recorder.promiseToOpen();
   }
 
   async onLoadDocument({ document, documentName: room, instance }: onLoadDocumentPayload): Promise<void> {

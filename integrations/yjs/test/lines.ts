@@ -25,6 +25,8 @@ export class Lines implements Sink {
     return Promise.resolve();
   }
 
+  readonly promiseToOpen = (): void => undefined;
+
   of(replica: string): Line[] {
     return this.all.filter((line) => line.replica === replica);
   }

@@ -186,6 +186,8 @@ func (k *keyed) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
 	}
 	if errors.Is(err, replay.ErrLacksKey) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)
+	} else if err == nil && result.Deferred() {
+		err = fmt.Errorf("%w: the reducer defers it, and no record says when it would have come again", ErrUnknown)
 	}
 	return result, cmp.Or(err, requireSure(result.Status))
 }

@@ -39,6 +39,9 @@ func (x Result) Lacked() bool {
 	return !x.settled && (len(x.said.others) > 0 || !isGuess && (x.said.beyond || x.said.reached))
 }
 
+// Deferred reports whether a replica would have put the event off, and so wouldn't hold it yet.
+func (x Result) Deferred() bool { return x.said.deferred }
+
 // HadEnough reports whether more keys could have made no difference: it had them all, or the reducer vouches for that.
 func (x Result) HadEnough() bool { return !x.Asks() && (x.hadAll || x.said.confined) }
 

@@ -1,0 +1,50 @@
+// What a reducer can tell of its inputs, and their JSON can't.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ImmutableLog, Log } from "../src/index.js";
+import { first, immutable, keyedBy, keys, type Board, type Move } from "./lanes.js";
+import { newRoom } from "./rig.js";
+
+/** Has a replica make the moves with each build. */
+async function play(style: string, name: string, moves: Move[], builds: (typeof immutable)[]) {
+  const room = newRoom(`${style} ${name}`);
+  for (const [n, build] of builds.entries()) {
+    let board = first();
+    const where = { room: `${style} ${name}`, replica: `r${n}` };
+    const log = style === "keyed" ? new Log(room.recorder, { ...where, state: () => board as unknown as Record<string, unknown> }) : new ImmutableLog(room.recorder, { ...where, keys, state: () => board });
+    for (const [i, payload] of structuredClone(moves).entries()) {
+      const event = { id: `u:${i + 1}`, payload };
+      if (log instanceof ImmutableLog) board = (log as ImmutableLog<Board>).reduce(board, event, build);
+      else log.apply(event, keyedBy(build));
+    }
+  }
+  await room.recorder.close();
+  assert.deepEqual(room.errors, []);
+  return { run: (command: string, ...args: string[]) => room.run(command, ...args, "--reducer-cmd", `node lanes.js ${style}`), verdict: () => room.verdict(`lanes.js ${style}`) };
+}
+
+const add: Move = { does: "add", card: { title: "a" } };
+
+const cases: Record<string, { moves: Move[]; healthy: number }> = {
+  "which object is held twice": { moves: [add, { does: "select" }, { does: "drop selected" }], healthy: 0 },
+  "which of two like objects has an undefined field": { moves: [add, { does: "save", card: { title: "a", due: undefined } }], healthy: 3 },
+  "the order of the fields that lead to parts": { moves: [add, { does: "advance" }], healthy: 0 },
+};
+
+for (const style of ["keyed", "immutable"]) {
+  for (const [name, { moves, healthy }] of Object.entries(cases)) {
+    test(`${style}: a reducer that goes by ${name} gets no sound replica blamed`, async () => {
+      const room = await play(style, name, moves, [immutable, immutable]);
+      assert.deepEqual([room.run("compare").status, room.run("rebuild", "r0").status], [healthy, healthy]);
+      const ignoresTheLast = (board: Board, move: Move) => (move.does === moves.at(-1)?.does ? { ...board, lanes: { ...board.lanes, todo: [...(board.lanes.todo ?? [])] } } : immutable(board, move));
+      assert.doesNotMatch((await play(style, `${name}, faulty`, moves, [immutable, ignoresTheLast])).verdict(), /r0|agree/);
+    });
+  }
+
+  test(`${style}: no state is rebuilt past an event that the reducer defers`, async () => {
+    const addsTwice = (board: Board, move: Move) => (move.does === "add" ? immutable(immutable(board, move), structuredClone(move)) : immutable(board, move));
+    const { status, stderr } = (await play(style, "deferred", [add, { does: "spend" }], [addsTwice])).run("rebuild", "r0");
+    assert.equal(status, 3);
+    assert.match(stderr, /defers it/);
+  });
+}
