@@ -24,7 +24,7 @@ const DefaultRegistryTimeout = 5 * time.Second
 // must change whenever a row may have been lost, as when the table is made anew or restored from a backup.
 type Registry = registrar.Registry
 
-// Continues may follow a generation's text, up to 32 times, each with an earlier generation of which it has lost no row.
+// Continues may follow a generation's text, up to 32 times, each with an earlier generation of which it has lost no row, the oldest last.
 // The nodes then stop waiting for that one, which otherwise takes a seal.
 const Continues = registrar.Continues
 

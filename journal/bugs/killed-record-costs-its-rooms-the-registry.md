@@ -1,4 +1,4 @@
-# A killed `record` cost its rooms the registry
+# A killed `record` cost its rooms the registry (open in part)
 
 **Found by** the independent check's schedule `registry` (B37).
 
@@ -6,8 +6,10 @@
 
 **Cause.** The first run never closes. `view.holdersAmong` took it for one that a silent recorder may hold, from an earlier session or out of a spool.
 
-**Fix.** A dead recorder stays on the roll until its spool is sent, so the roll rules out the second. For the first, from level 4 the roll says whether a recorder is in its first session. If all the silent ones are, a run of another session is none of theirs.
+**Fix.** A dead recorder stays on the roll until its spool is sent, so the roll rules out the second. For the first, a recorder's sessions share their last eight bytes, and from level 4 the roll says so of each. A run whose session ends otherwise is none of theirs. A first fix had covered only recorders in their first sessions, which a restart of the registry's database now ends.
 
-**What is open.** The room is still refused if the run's opening came out of the spool, and so names no session, or if a silent recorder has changed sessions. `TestOpenBugAKilledRunIsHeldByNoSilentServerThatHasChangedSessions` shows the second, and is expected to fail. The first is by reading: one try at it agreed.
+**Tests.** `TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer`, and `TestAKilledRunIsHeldByNoSilentServerThatHasChangedSessions`, which was expected to fail.
 
-**Test.** `TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer`.
+**Cost.** None. A silent recorder of v0.6 that has changed sessions still gets such a room refused.
+
+**Open.** An opening that came out of the spool names no session. `TestOpenBugNorIsOneWhoseOpeningCameOutOfASpool` is expected to fail. Such a run has a row until its spool is sent, so one with no row looks whole. But an heir that places a run anew removes the new one's row at its opening, and heirs of v0.6 always will. So that rule wasn't taken.

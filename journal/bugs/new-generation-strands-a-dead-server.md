@@ -1,11 +1,15 @@
-# After a new generation, `seal` fails for a dead server with advice that can't work
+# After a new generation, `seal` failed for a dead server with advice that couldn't work
 
-**Open. Found by** a model tester of [the fix that brought it](rows-deleted-after-a-seal-let-a-held-room-agree.md).
+**Found by** a model tester of [the fix that brought it](rows-deleted-after-a-seal-let-a-held-room-agree.md).
 
-**How it shows.** A registered server dies, and then the registry begins a new generation. `seal` spares the server, and asks for one that can read its registry. None ever can. A second `seal` takes it, and answers then keep a note.
+**How it showed.** A registered server dies, and then the registry begins a new generation. `seal` spares the server, and asks for one that can read its registry. None ever can. A second `seal` takes it, and answers then keep a note.
 
-**Cause.** The test is whether the old generation is silent now, and not whether it was read since the server's last row.
+**Cause.** The test was whether the old generation is silent, and not whether it may yet be read.
 
-**Why it stays.** Only its hanging up suggests when that was, and a server that is just cut off can look the same. No fix was built.
+**Fix.** [A clean restart](../a-generation-is-one-life.md) strands nobody. After any other start, the roll has both generations as of one table. If the later is being read, the first seal takes the server. Only a table that was made anew, or restored from a dump, still takes two, and the advice says so.
 
-**Expected to fail.** Its script in `internal/lab/known`.
+**What no fix can do.** The note stays. A server that was only cut off may have written a row just before the loss, and the nodes would know the same.
+
+**Test.** `TestOneSealTakesADeadServerWhoseGenerationHasGivenWay`. The find's script wasn't at hand.
+
+**Cost.** Ten bytes for each registry on the roll.

@@ -1,11 +1,13 @@
-# An unheard run is refused as `earlier`, with no range (open)
+# An unheard run was refused as `earlier`, with no range
 
 **Found by** a model tester of late runs (T14).
 
-**How it shows.** A healthy room with a run on a cut-off server is refused as `earlier`. The refusal names neither a range nor that server.
+**How it showed.** A healthy room with a run on a cut-off server is refused as `earlier`. The refusal names neither a range nor that server.
 
 **Cause,** by reading. The restore after that run fits no record, and that doubt is returned before the roll is called.
 
-**Tried.** Nothing yet.
+**Fix.** A doubt over what came before a lineage's records calls the roll, if that lineage begins at a place which some recorder hasn't vouched for. If one is silent, the refusal is `unflushed`, and names the place and the server.
 
-**Test.** The script `shifts/unheard-run-is-refused-as-earlier-with-no-range`, which `TestExpectedFailures` in `internal/lab/known` runs.
+**Test.** `TestARestoreThatOnlyAnUnheardRunExplainsNamesItsPlaceAndServer`.
+
+**Cost.** Such a refusal waits for a roll call.

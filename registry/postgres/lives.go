@@ -48,7 +48,7 @@ func (r *Registry) describe(ctx context.Context, conn *sql.Conn, name, first str
 	}
 	var told string
 	read := func() error {
-		told = name + recorder.Continues + first
+		told = name
 		return readAll(ctx, conn, noteLife, nil, func(found *sql.Rows) error {
 			var now string
 			var earlier sql.NullString
@@ -66,6 +66,7 @@ func (r *Registry) describe(ctx context.Context, conn *sql.Conn, name, first str
 	if err := withTables(ctx, conn, livesTable, read); err != nil && !hasState(err, insufficientPrivilege) {
 		return "", fmt.Errorf("splitpoint_lives: %w", err)
 	}
+	told += recorder.Continues + first
 	r.life.Store(&life{name, told})
 	return told, nil
 }

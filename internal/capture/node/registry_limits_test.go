@@ -7,9 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/send/feed"
@@ -94,37 +91,4 @@ func (s *severable) Add(ctx context.Context, row recorder.Row) (string, error) {
 	default:
 		return s.Registry.Add(ctx, row)
 	}
-}
-
-func TestOpenBugAKilledRunIsHeldByNoSilentServerThatHasChangedSessions(t *testing.T) {
-	OpenBug(t, "killed-record-costs-its-rooms-the-registry")
-	withProduct(t, func(p *product) {
-		options := recorder.Options{Name: "record", Registry: p.table, Spool: p.TempDir(), CatchUp: func(context.Context) error { return nil }}
-		applyUpTo := func(server *recorder.Recorder, last int) *recorder.Recorder {
-			for _, replica := range p.members {
-				for n := 1; n <= last; n++ {
-					addOneAt(p.open(server, replica), history.Pos(n), n, n)
-				}
-			}
-			p.flush(server)
-			return server
-		}
-		p.host("home")
-		p.host("away")
-		for _, name := range p.names()[:2] { // after which each recorder begins a new session
-			p.awaitWhole()
-			p.kill(name)
-			p.hosts[name].fs = vfs.NewCrashableMem()
-			p.start(name)
-			p.awaitReady(name)
-		}
-		time.Sleep(15 * time.Second)
-		crash(applyUpTo(p.hostWith(options), 10))
-		Check(applyUpTo(p.hostWith(options), 20).Close(p.soon()))
-		time.Sleep(15 * time.Second)
-		p.expectBare("while all are heard", "agree")
-		p.cutOnceSettled()
-		time.Sleep(15 * time.Second)
-		p.expectBare("beside a silent server that never had the room", "agree")
-	})
 }

@@ -65,10 +65,15 @@ func (c *Client) FindGone(ctx context.Context, longerThan time.Duration) (*Gone,
 	return gone, nil
 }
 
-// hasUnreadRows reports whether a recorder's registry is silent, and hasn't been given up.
+// hasUnreadRows reports whether a recorder's registry is silent, and may yet be read: it hasn't been given up, nor given way to another generation.
 func (r roll) hasUnreadRows(e protocol.Enrolled) bool {
 	registry, known := r[e.About.RegistrySession()]
-	return known && !e.IsRegistry() && !registry.Turn.Excused() && registry.For > protocol.MaxLag
+	if !known || e.IsRegistry() || registry.Turn.Excused() || registry.For <= protocol.MaxLag {
+		return false
+	}
+	return registry.About.Table == 0 || !slices.ContainsFunc(r.registries(), func(other protocol.Enrolled) bool {
+		return other.About.Table == registry.About.Table && other.About.Scope == registry.About.Scope && other.For <= protocol.MaxLag
+	})
 }
 
 // Spared says why some recorders were left unsealed, or is nil.
@@ -77,7 +82,7 @@ func (g *Gone) Spared() error {
 		return nil
 	}
 	return fmt.Errorf("not sealed: %s, whose rooms only the registry may know. No server can read that now. Start one that can, and seal again. "+
-		"If the registry is lost for good, sealing again gives those rooms up", nameSilent(g.Unread))
+		"If the registry is lost for good, or was made anew, sealing again gives those rooms up", nameSilent(g.Unread))
 }
 
 // outage says why a silence looks like the network's. Killed recorders count for

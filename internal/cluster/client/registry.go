@@ -54,8 +54,8 @@ func (c *Client) holdersIn(ctx context.Context, room string, found owing, look f
 	v, err := look() // only now, since a row goes once the nodes have its run
 	if err != nil {
 		return nil, err
-	} else if slices.ContainsFunc(v.writeOffs, func(w protocol.WriteOff) bool { return w.Restored }) {
-		return nil, v.unconfirmed.Loss() // which may have lost an opening whose row has gone
+	} else if slices.ContainsFunc(v.writeOffs, func(w protocol.WriteOff) bool { return mayHaveLostAnOpening(w, unheard) }) {
+		return nil, v.unconfirmed.Loss()
 	}
 	for _, row := range rows {
 		isOfUnheard := slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return e.About.File == row.Spool })
@@ -64,6 +64,13 @@ func (c *Client) holdersIn(ctx context.Context, room string, found owing, look f
 		}
 	}
 	return v.holdersAmong(unheard)
+}
+
+// mayHaveLostAnOpening reports whether a restore may have lost one of some recorders' whose row has gone. The margin is for two nodes' clocks.
+func mayHaveLostAnOpening(w protocol.WriteOff, unheard []protocol.Enrolled) bool {
+	const margin = time.Second
+	beganBefore := func(e protocol.Enrolled) bool { return e.About.Began <= w.Through+margin.Microseconds() }
+	return w.Restored && slices.ContainsFunc(unheard, beganBefore)
 }
 
 func lacksRun(row protocol.Row) error {
@@ -80,16 +87,18 @@ func registriesOf(entries []protocol.Enrolled) (registries []protocol.RegistryID
 }
 
 // holdersAmong fails for an open run that nobody vouches for: it may be one of theirs, from an earlier session or out of a spool.
-// A dead recorder stays among them until its spool is sent. So if all are in their first sessions, a run of any other session is none of theirs.
+// A dead recorder stays among them until its spool is sent. So a run is none of theirs if its session is known to be another recorder's.
 func (v *view) holdersAmong(unheard []protocol.Enrolled) (holders []protocol.Session, _ error) {
-	hadOthers := slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return !e.About.First })
+	mayBeTheirs := func(session protocol.Session) bool {
+		return session == protocol.Session{} || slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return !e.About.Kin || e.Session.IsKinOf(session) })
+	}
 	for _, log := range v.logs {
 		for _, run := range log.Runs {
 			switch {
 			case run.Closed || run.Drained || slices.Contains(holders, run.Session):
 			case slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return e.Session == run.Session }):
 				holders = append(holders, run.Session)
-			case !run.Ended() && !v.live[run.Session] && (hadOthers || run.Session == protocol.Session{}):
+			case !run.Ended() && !v.live[run.Session] && mayBeTheirs(run.Session):
 				return nil, errMayHoldARun
 			}
 		}

@@ -134,7 +134,7 @@ func (f *Facts) refuseOrphans(e, donor *End) error {
 }
 
 // BlameRetention turns a refusal for what came before the range into one for what has expired, if that is where the range begins.
-// It blames a gap if a lineage rests on a snapshot whose log was never captured.
+// It blames a gap if a lineage rests on a snapshot whose log was never captured, and says where an unheard run may have the events.
 func (f *Facts) BlameRetention(doubt *ruling.Doubt) *ruling.Doubt {
 	r := *doubt
 	for _, e := range f.InUse {
@@ -152,6 +152,11 @@ func (f *Facts) BlameRetention(doubt *ruling.Doubt) *ruling.Doubt {
 	}
 	if f.Since.IsZero() && slices.ContainsFunc(f.Extent.Room.Logs, func(l *timeline.Log) bool { return l.Expired > 0 }) {
 		r.Reason = source.Expired
+	}
+	for _, e := range f.InUse {
+		if root := e.Life.Root(); r.Reason == source.Earlier && e.Lost != nil && slices.Contains(root.Log.Unproved, root.Base) {
+			r.AtUnprovedSeam, r.UnprovedStart = true, root.Begins
+		}
 	}
 	return &r
 }

@@ -27,6 +27,7 @@ type Doubt struct {
 	Loads          []history.Place // the opening restores before which that suspects a run
 	Unlisted       bool            // it is for a replica that nothing names
 	AtUnprovedSeam bool            // it is for a seam of a log that has Unproved positions
+	UnprovedStart  history.Place   // if so: where a lineage's records begin with events that an unheard run may account for
 	Opening        history.Place   // a restore whose suspected drift may be a difference from before capture
 	Awaits         AwaitedEvents
 }

@@ -3,11 +3,7 @@ package known
 
 // scripts has, by an open bug's name in journal/bugs, the folder of a script that shows it.
 var scripts = map[string]string{
-	"unconfirmed-restart-disables-the-registry":       "changed-rolls/unconfirmed-restart-disables-the-registry",
-	"reopening-a-log-often-lags-for-minutes":          "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
-	"acks-lag-after-an-outage":                        "known/acks-lag-after-an-outage",
-	"until-inside-a-partition-replays-it-all":         "known/until-inside-a-partition-replays-it-all",
-	"unheard-run-is-refused-as-earlier-with-no-range": "shifts/unheard-run-is-refused-as-earlier-with-no-range",
-	"registered-server-with-no-room-yet-refuses-all":  "changed-rolls/registered-server-with-no-room-yet-refuses-all",
-	"new-generation-strands-a-dead-server":            "changed-rolls/new-generation-strands-a-dead-server",
+	"reopening-a-log-often-lags-for-minutes":  "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
+	"acks-lag-after-an-outage":                "known/acks-lag-after-an-outage",
+	"until-inside-a-partition-replays-it-all": "known/until-inside-a-partition-replays-it-all",
 }

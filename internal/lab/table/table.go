@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,14 @@ func (t *Table) Restart() (putBack func()) {
 		defer t.mu.Unlock()
 		t.generation, t.rooms = rand.Text()+recorder.Continues+last, copied
 	}
+}
+
+// FailOver drops all rows, and begins a generation that continues only the table's first.
+func (t *Table) FailOver() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	names := strings.Split(t.generation, recorder.Continues)
+	t.generation, t.rooms = rand.Text()+recorder.Continues+names[len(names)-1], map[string]map[recorder.Row]bool{}
 }
 
 // Set has each call take some time, with its effect in the middle, or fail.

@@ -121,6 +121,9 @@ func (f *feeder) takeFromHost(line *lines.Line, number uint64) error {
 
 func (f *feeder) take(line *lines.Line, number uint64) error {
 	name := logName{line.Room, line.Replica}
+	if line.Opens || line.GivesUp { // by the second, a writer that has no room yet shows that it will wait
+		hook.MakePromise(f.rec)
+	}
 	switch {
 	case line.End && line.Room == "":
 		return f.closeAll()

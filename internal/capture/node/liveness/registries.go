@@ -15,24 +15,40 @@ import (
 // registryName is what people are shown for such an entry.
 const registryName = "the registry"
 
-// RememberRegistry is for a vouch at protocol.RegistryEntryLevel, before Vouch. It gives the request its Scope and First.
+// RememberRegistry is for a vouch at protocol.RegistryEntryLevel, before Vouch. It gives the request its Scope, Kin and Began.
 func (r *Roll) RememberRegistry(prefix cluster.Prefix, request *protocol.VouchRequest) {
 	if request.Registry == 0 {
 		return
 	}
-	request.Scope, request.First = protocol.ScopeOf(prefix), request.Replaces == protocol.Session{} && len(request.Earlier) == 0
+	isStranger := func(id protocol.Session) bool { return id != protocol.Session{} && !id.IsKinOf(request.Session) }
+	request.Scope, request.Kin = protocol.ScopeOf(prefix), !isStranger(request.Replaces) && !slices.ContainsFunc(request.Earlier, isStranger)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.sessions[request.Session]
+	request.Began = r.startOf(s, request)
 	if isNews := s == nil || s.seat.Registry == 0; isNews || r.registryOf(request.Seat) == nil {
 		r.enrolRegistry(reading{request.Registry, prefix})
 	}
+}
+
+// startOf dates a recorder's start from its token, so that no delay makes it later. It needs r.mu.
+func (r *Roll) startOf(s *session, request *protocol.VouchRequest) int64 {
+	issued := moment(request.Echo.Serial)
+	switch {
+	case s != nil && s.seat.Began != 0:
+		return s.seat.Began
+	case request.Age <= 0 || request.Echo.Life != r.life || issued <= 0 || issued >= r.now():
+		return 0
+	}
+	r.noteChange()
+	return r.unixMicro(issued) - request.Age.Microseconds()
 }
 
 // enrolRegistry sees to it that a registry has an entry for a prefix, and that this is waited for. Like the rest of this file, it needs r.mu.
 func (r *Roll) enrolRegistry(read reading) {
 	seat := read.seat()
 	entry := r.session(seat.RegistrySession())
+	seat.Table = entry.seat.Table
 	if entry.seat, entry.prefix = seat, &read.prefix; !entry.awaited() {
 		r.awaitRegistry(entry)
 	}
@@ -90,6 +106,10 @@ func (r *Roll) noteReadFor(entry *session, began moment) {
 // strangers from now on, so theirs are kept only while a recorder on the roll names them.
 func (r *Roll) noteContinued(read reading, began moment) {
 	earlier := r.relay.generationsOf(read)[1:]
+	if own := r.registryOf(read.seat()); len(earlier) > 0 && own.seat.Table == 0 {
+		own.seat.Table = earlier[len(earlier)-1]
+		r.noteChange()
+	}
 	var entries []*session
 	isNamed := map[protocol.Session]bool{}
 	for _, s := range r.sessions {
