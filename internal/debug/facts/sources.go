@@ -28,13 +28,12 @@ func FromAnUnknownSnapshot(e *End) bool {
 
 // UnprovedStart is UnknownStart, but it also stops at a link that may be a coincidence.
 func (f *Facts) UnprovedStart(life *lineage.Life) *lineage.Life {
-	unknown := UnknownStart(life)
-	for ; life != unknown; life = life.Source {
-		if f.mayBeMislinked(life) {
+	return Remembered(&f.unproved, life, func() *lineage.Life {
+		if life == nil || life.Guessed || StartsBlind(life) || f.mayBeMislinked(life) {
 			return life
 		}
-	}
-	return unknown
+		return f.UnprovedStart(life.Source)
+	})
 }
 
 // mayBeMislinked reports whether a life's source was worked out from the other logs, and another past fits its restore too.

@@ -67,6 +67,27 @@ func TestMovesAfterASkipDoNotTakeTimeByTheirCube(t *testing.T) {
 	})
 }
 
+// Each move sights the split again, and each asks how the lineages in use began.
+func TestMovesWithNoFromDoNotTakeTimeByTheirCube(t *testing.T) {
+	wantGrowth(t, [2]int{150, 1200}, 32, "misapplied a:1 on b", func(moves int) *play {
+		p, a, b := newPlay()
+		live := []*actor{a, b, p.cast("c")}
+		openEmpty(live...)
+		fault := a.make("k+1")
+		b.botch(fault, "k+9")
+		live[2].apply(fault)
+		for i := range moves {
+			run(2, "n+1", live[0], live[1:]...)
+			heir := p.cast(fmt.Sprint("pod-", i))
+			live[i%3].log("check", "state")
+			heir.restores(live[i%3], "", "state", false)
+			live[i%3] = heir
+		}
+		run(1, "n+1", live[0], live[1:]...)
+		return p
+	})
+}
+
 func TestLoadsThatMigrateDoNotSendThePassBackForEachPair(t *testing.T) {
 	const loads = 40
 	p := &play{rule: compute, numbers: map[string]uint64{}}
