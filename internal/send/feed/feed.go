@@ -161,7 +161,12 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 		return cmp.Or(err, context.Cause(refused), reading.Err())
 	}
 	defer f.held.discard()
-	if err = untilStopped(f.run); err == nil {
+	stopShowing := func() {}
+	if f.live {
+		stopShowing = in.showReading()
+	}
+	err = untilStopped(f.run)
+	if stopShowing(); err == nil {
 		hook.NoteInputRead(f.rec)
 	}
 	if f.parted.Load() {

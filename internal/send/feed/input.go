@@ -103,6 +103,32 @@ func (in *input) Read(b []byte) (_ int, err error) {
 	return in.size, err
 }
 
+// showReading keeps the spool told that the pipe is being read, until stop has returned.
+func (in *input) showReading() (stop func()) {
+	const period = 200 * time.Millisecond
+	if in.tally != nil || !in.is(fs.ModeNamedPipe, fs.ModeSocket) {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	last := time.Now()
+	hook.SetLastRead(in.rec, last)
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		defer hook.SetLastRead(in.rec, time.Time{})
+		for wait.For(ctx, period) == nil {
+			in.mu.Lock()
+			if now := time.Now(); in.waiting && !in.readable(0) {
+				last = now
+			} else if in.fed.After(last) {
+				last = in.fed
+			}
+			in.mu.Unlock()
+			hook.SetLastRead(in.rec, last)
+		}
+	})
+	return func() { cancel(); showing.Wait() }
+}
+
 // readable reports false only if a read would wait. An input that has ended is readable.
 func (in *input) readable(timeoutMillis int) bool {
 	for in.file != nil {

@@ -34,6 +34,9 @@ func (r *Recorder) holdUpInput() {
 // NoteInputRead says that no line waits any more.
 func (r *Recorder) NoteInputRead() { r.spool.SetBehind(false) }
 
+// SetLastRead is spool.Spool's. It must not be called once the recorder is stopping.
+func (r *Recorder) SetLastRead(at time.Time) { r.spool.SetLastRead(at) }
+
 // HoldsUpInput reports whether some may, since a wait for room.
 func (r *Recorder) HoldsUpInput() bool { return r.spool.Behind() }
 

@@ -1,9 +1,11 @@
 package spool
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 // A spool that may lack the opening of a run leaves an empty file behind.
@@ -28,6 +30,27 @@ func (s *Spool) SetBehind(is bool) {
 	if s.segment.whole[partialAt] = 0; is || s.partial.Load() {
 		s.segment.whole[partialAt] = 1
 	}
+}
+
+// longestStall is how long before its death an owner may last have read its input. The system gives that death in whole seconds.
+const longestStall = time.Second
+
+// SetLastRead says when the owner last read a pipe of which no tally is kept, or found it empty, and with the zero Time
+// that it reads no more. If it dies much later, a whole run may have waited there, and the spool is such a one.
+func (s *Spool) SetLastRead(at time.Time) {
+	binary.NativeEndian.PutUint64(s.segment.whole[lastReadAt:], uint64(max(at.UnixMilli(), 0)))
+}
+
+// noteDeath judges a segment by that, once.
+func noteDeath(whole []byte, at time.Time) {
+	lastRead := int64(binary.NativeEndian.Uint64(whole[lastReadAt:]))
+	if lastRead == 0 {
+		return
+	}
+	if at.Sub(time.UnixMilli(lastRead)) >= longestStall {
+		whole[partialAt] = 1
+	}
+	binary.NativeEndian.PutUint64(whole[lastReadAt:], 0)
 }
 
 // Behind returns what SetBehind was last given.

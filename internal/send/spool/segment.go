@@ -20,11 +20,12 @@ import (
 
 // A segment begins with its label, and then has the pages:
 //
-//	"splitpoint spool" token(16) pages in use(4), then the file's path and a zero, and at its end partial(1)
+//	"splitpoint spool" token(16) pages in use(4), then the file's path and a zero, and at its end last read(8), 7 zeros, partial(1)
 const (
 	usedAt       = len(magic) + len(token{})
 	pathAt       = usedAt + 4
 	labelBytes   = 16 << 10
+	lastReadAt   = labelBytes - 16
 	partialAt    = labelBytes - 1
 	segmentBytes = labelBytes + memoryPages*pageBytes
 )
@@ -71,7 +72,7 @@ func newSegment(dir, destination string) (*segment, error) {
 }
 
 func (g *segment) label(path string) {
-	copy(g.whole[pathAt:partialAt-1], path)
+	copy(g.whole[pathAt:lastReadAt-1], path)
 	copy(g.whole, magic+string(g.token[:]))
 }
 

@@ -38,10 +38,20 @@ func attachShared(t token) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, ours := describe(id); !ours {
+	return attach(id)
+}
+
+// attach is for every look into another's segment, since that erases the system's note of when its owner died.
+func attach(id int) ([]byte, error) {
+	about, ours := describe(id)
+	if !ours {
 		return nil, fs.ErrPermission
 	}
-	return unix.SysvShmAttach(id, 0, 0)
+	whole, err := unix.SysvShmAttach(id, 0, 0)
+	if err == nil && about.Dtime > 0 && about.Lpid == about.Cpid && bytes.HasPrefix(whole, []byte(magic)) {
+		noteDeath(whole, time.Unix(about.Dtime, 0))
+	}
+	return whole, err
 }
 
 func detachShared(whole []byte) error { return unix.SysvShmDetach(whole) }
@@ -99,7 +109,7 @@ func listShared() map[int]unix.SysvShmDesc {
 
 // missingFile returns the path in a segment's label, if the spool has no file there, and its header.
 func missingFile(id int) (path string, header []byte, missing bool) {
-	whole, err := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY)
+	whole, err := attach(id)
 	if err != nil {
 		return "", nil, false
 	}

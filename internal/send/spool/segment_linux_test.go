@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,4 +37,25 @@ func TestANamelessOrphanIsFoundWhileAnotherProcessLooksIntoIt(t *testing.T) {
 	Equal(t, "entries", len(numbers(t, orphans[0].Queues[0].Queue)), 1)
 	orphans[0].Queues[0].Remove()
 	Check(errors.Join(orphans[0].Close(), successor.Close()))
+}
+
+func TestASpoolIsPartialIfItsOwnerDiedLongAfterItsLastRead(t *testing.T) {
+	const ownerIn, readAgo = "SPOOL_TEST_OWNER_IN", "SPOOL_TEST_READ_AGO"
+	if dir := os.Getenv(ownerIn); dir != "" {
+		s := Must(Create(dir, "here", 1<<20))
+		<-s.Named()
+		s.SetLastRead(time.Now().Add(-Must(time.ParseDuration(os.Getenv(readAgo)))))
+		unix.Exit(0)
+	}
+	for ago, isPartial := range map[string]bool{"2s": true, "-1m": false} {
+		dir := t.TempDir()
+		owner := exec.CommandContext(t.Context(), Must(os.Executable()), "-test.run=^"+t.Name()+"$")
+		owner.Env = append(os.Environ(), ownerIn+"="+dir, readAgo+"="+ago)
+		Check(owner.Run())
+		successor := Must(Create(dir, "here", 1<<20)) // which looks into the segment before it is adopted
+		<-successor.Named()
+		orphan := Must(Adopt(dir, "here"))[0]
+		Equal(t, "whether it may lack a run, after "+ago, orphan.Partial(), isPartial)
+		Check(errors.Join(orphan.Close(), successor.Close()))
+	}
 }
