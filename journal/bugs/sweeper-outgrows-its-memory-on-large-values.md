@@ -10,4 +10,4 @@
 
 **Tests.** `TestVisitsOfLargeRecordsTakeTurnsButWaitForNoneThatHangs`. In the tester's script the sweeper took 558 MiB at most, and found all 30 splits in 18 s.
 
-**Cost.** Visits that read over 2 MB take turns once they fill the workspace, which is about a ninth of the sweeper's memory.
+**Cost.** Visits that read over 2 MB take turns once they fill the workspace, which is a ninth of the sweeper's memory, and up to a third while it keeps few rooms. At first it was only that ninth, which two old rooms' backlogs could fill.

@@ -92,7 +92,7 @@ func TestVisitsOfLargeRecordsTakeTurnsButWaitForNoneThatHangs(t *testing.T) {
 		later := marks.came.Load()
 		close(marks.release)
 		visits.Wait()
-		if atOnce == 0 || atOnce > 3 || later != atOnce+1 {
+		if atOnce < 6 || atOnce > 8 || later != atOnce+1 {
 			t.Errorf("%d were at work at once, and %d once those had stalled", atOnce, later)
 		}
 	})

@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -21,16 +22,26 @@ const (
 // workspace is the memory that visits work in, besides what their rooms keep.
 // Of those that need much, the first to say so that hasn't stalled never waits, and so all get their turn.
 type workspace struct {
-	mu     sync.Mutex
-	booked uint64
-	heavy  []*booking    // in the order in which they came
-	freed  chan struct{} // is closed when one of those ends
+	mu      sync.Mutex
+	booked  uint64
+	records uint64        // of all bookings
+	heavy   []*booking    // in the order in which they came
+	freed   chan struct{} // is closed when one of those ends
+}
+
+// book begins a visit's part of the sweeper's workspace.
+func (s *Sweeper) book() *booking {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := cmp.Or(s.MemoryBytes, defaultMemoryBytes)
+	return &booking{space: &s.space, limit: all / 4, spare: (all - s.weight) / 2, cacheBytes: lightCacheBytes}
 }
 
 // booking is one visit's part of a workspace.
 type booking struct {
 	space          *workspace
 	limit          uint64 // of all bookings
+	spare          uint64 // what their records may take besides, since the rooms don't
 	wanted, booked uint64
 	asked          time.Time
 	// Of the records that it has read, it holds only a cache and a read.
@@ -64,7 +75,7 @@ func (b *booking) try(bytes uint64) <-chan struct{} {
 		w.heavy = append(w.heavy, b)
 	}
 	first := slices.IndexFunc(w.heavy, func(other *booking) bool { return b.asked.Sub(other.asked) < stalledAfter })
-	if total := w.booked + b.wanted - b.booked; total <= b.limit || w.heavy[first] == b {
+	if total := w.booked + b.wanted - b.booked; total <= b.limit+min(w.records, b.spare) || w.heavy[first] == b {
 		w.booked, b.booked = total, b.wanted
 		return nil
 	}
@@ -82,7 +93,7 @@ func (b *booking) addKeys(ctx context.Context, keys int) error {
 func (b *booking) addRecords(ctx context.Context, bytes int) error {
 	b.space.mu.Lock()
 	more := min(uint64(bytes), b.cacheBytes+source.ReadBytes-b.records)
-	b.records += more
+	b.records, b.space.records = b.records+more, b.space.records+more
 	b.space.mu.Unlock()
 	return b.add(ctx, more)
 }
@@ -101,6 +112,7 @@ func (b *booking) end() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.booked, b.booked, b.limit = w.booked-b.booked, 0, 0
+	w.records, b.records = w.records-b.records, b.cacheBytes+source.ReadBytes
 	if i := slices.Index(w.heavy, b); i >= 0 {
 		if w.heavy = slices.Delete(w.heavy, i, i+1); w.freed != nil {
 			close(w.freed)
