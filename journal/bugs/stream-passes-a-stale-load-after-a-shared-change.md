@@ -10,4 +10,6 @@
 
 **Test.** `TestALoadIsHeldToWhatAllLogsHaveChangedOutsideEvents`.
 
+**Left,** by reading. A seed has no drifts. So if the stream begins after the change, such a load is seen at the next check of an older log.
+
 **Cost.** None. A load of the changed state no longer raises an alarm.

@@ -31,15 +31,7 @@ func LeftBeforeItLagged(l *timeline.Log, since time.Time) (bool, error) {
 
 // HasOutlivedItsEvents reports whether a closed log has only checks left. It has left the room, like one that has expired whole.
 func HasOutlivedItsEvents(l *timeline.Log) bool {
-	if l.Tail != source.Closed || l.Expired == 0 {
-		return false
-	}
-	for record, err := range l.Backward(l.Expired+1, l.End) {
-		if err != nil || record.Kind != history.Check {
-			return false
-		}
-	}
-	return true
+	return l.Tail == source.Closed && HasNothingToCompare(l)
 }
 
 // IsGone reports whether a log has ended, and has either expired whole or a restore that names its last record.

@@ -60,6 +60,8 @@ func TestAClosedReplicaStillCountsOnceItHasExpired(t *testing.T) {
 		{"c", "", "agree without c", "expired without c"},
 		{"c", "only its check is left", "agree without c", "expired without c"},
 		{"c", "the marks are made anew", "agree without c", "expired without c"},
+		{"c", "it opens and records nothing", "agree without c", "expired without c"},
+		{"c", "it opens and repeats its check", "agree without c", "expired without c"},
 		{"c", "it resyncs", "agree without c", "agree without c"},
 		{"c", "the lists drop it", "agree", "agree"},
 		{"a and b", "", "agree without c", "expired without c"},
@@ -89,6 +91,9 @@ func TestAClosedReplicaStillCountsOnceItHasExpired(t *testing.T) {
 			src := &memory.Source{Interval: 1}
 			p.captureMore(src, 0)
 			p.sweep(t, src)
+			spans := Must(src.Read(t.Context(), room, []source.Range{{Replica: "c", From: 16, To: 16}}))
+			lastOfC := spans[0].Records[16-spans[0].First()]
+			lastOfC.Pos++
 			for _, through := range []history.Pos{8, 40} {
 				src.Expire(room, "a", through)
 				src.Expire(room, "b", through)
@@ -101,6 +106,15 @@ func TestAClosedReplicaStillCountsOnceItHasExpired(t *testing.T) {
 			switch c.then {
 			case "the lists drop it":
 				src.SetMembers(room, "a", "b")
+			case "it opens and records nothing", "it opens and repeats its check":
+				src.SetTail(room, "c", source.Live)
+				if c.then == "it opens and repeats its check" {
+					Check(src.Append(room, "c", lastOfC))
+				}
+				p.sweep(t, src)
+				src.SetTail(room, "c", source.Closed)
+				src.Expire(room, "c", 40)
+				p.sweep(t, src)
 			case "the marks are made anew":
 				mark := Must(src.Mark(t.Context(), room, "head", 0))
 				mark.Value[0]-- // as of the release before
