@@ -74,7 +74,7 @@ The time on disk and in the network wasn't measured in these runs. The gains wer
 | --- | --- | --- |
 | **The sweeper is full,** and its lag still grows | 2.9 of three cores from the second quarter on, so 12 for the whole day are too few | A listing reads around each listed split, 10,000 records a visit. Marks pass every record again, at 2.6 µs. Each room of a lost server costs a visit. |
 | **Ended logs aren't folded** | 15 to 40 µs a log for each visit and page: a visit takes 17 ms at 1,000 logs, and 145 at 10,000. The target of 1.2 times is missed. | [A summary that old splits don't defeat](ended-logs.md) |
-| **A page reads whole blocks** | About 90,000 records in an old room. `--since` with `--until` there can take over 15 s. | Smaller reads, and no look at each healed split |
+| **A page reads whole blocks** | About 90,000 records in an old room. `--since` with `--until` there took over 15 s, [for another reason](bugs/since-by-position-reads-every-old-pause.md). | Smaller reads, and no look at each healed split |
 | **The flush's tail** | 227 to 1,505 ms at the p99. It goes with the acknowledgements', and isn't traced. | The senders share one heap here, so separate machines may tell. |
 | **A new process** | 22 to 27 ms at the median, and over 100 at the p99 | |
 | **A silent node,** which this day doesn't have | Half a second for each roll call | [A recorded fact](requiring-a-registry.md) that no server can escape |

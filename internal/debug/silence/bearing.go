@@ -51,6 +51,8 @@ func (r *Review) beganInPause(l *timeline.Log, pos history.Pos) bool {
 		return l.Tail == source.Sealed && r.beganBy(l.Left)
 	} else if r.q.Since.Replica == "" {
 		return false
+	} else if latest := l.GivenBy(pos); !latest.IsZero() && !r.beganBy(latest.Add(scope.ClockSkew)) { // an old room has thousands of such pauses
+		return false
 	}
 	next, err := l.At(pos)
 	return err == nil && r.beganBy(l.GivenBetween(next).Through)

@@ -32,6 +32,21 @@ func (l *Log) GivenBetween(record *Entry) source.Period {
 	return between
 }
 
+// GivenBy returns a time of the nodes' clocks by which the record at a position had been made, or zero. It reads none:
+// that is the opening of a later run, or else a closed log's end.
+func (l *Log) GivenBy(pos history.Pos) time.Time {
+	at, _ := l.spanThrough(pos)
+	if at < len(l.Spans) && l.Spans[at].First <= pos {
+		at++
+	}
+	if at < len(l.Spans) {
+		return l.Spans[at].From
+	} else if l.Tail == source.Closed {
+		return l.Given
+	}
+	return time.Time{}
+}
+
 // ClockGain returns by how much the clock of a run that holds two positions may have stepped forward.
 func (l *Log) ClockGain(from, to history.Pos) (_ time.Duration, known bool) {
 	behind, ahead, known := l.clockErrors(from, to)
