@@ -153,6 +153,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A store whose retention is full](a-full-store.md) | How do expiry, the index and a backlog get by on a full disk? |
 | [Merging at the peak](merging-at-the-peak.md) | What do blocks, merges and expiry cost a node at the peak, and when do records stay short? |
 | [Sending short records](sending-short-records.md) | Where are short records spelled out, what does a node do that lacks their values, and what does a recorder cost? |
+| [Blocks that stand alone](blocks-that-stand-alone.md) | When does a block rest on no earlier one, and what does that cost? |
 | [What a pack costs](a-packs-cost.md) | How near is a node to its floor for a pack, and what does the collector spend? |
 | [Data paths that lost](data-paths-that-lost.md) | What did cells, deltas and rough blocks cost, and why aren't they built? |
 | [Installing](installing.md) | What shapes the image and the chart, and how are they checked with no containers? |

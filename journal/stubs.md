@@ -25,7 +25,7 @@ A stub takes 80 bytes a log in the soak, and 94 in its test, once it has reached
 
 **What stays longer.** A room keeps its runs while it has marks, since those go by the logs' layouts. A run that has moved can't be the oldest, so the last unmoved one stays too. So do the run with the list of members, and runs that never closed. A room that never had a record isn't shrunk on its homes.
 
-**The soak still grows faster than its stubs.** With 100 new rooms a second, a sweeper and a retention of 15 s, no record was lost in twelve retentions, and expiry was 2 to 5 s late. But the index went from 9 MB at 75 s to 19 MB at 180 s, and to 16 MB with the patch below. In a run with that patch, 9,367 of 15,000 rooms still had their marks after 150 s, where about 3,000 had records. Those took 8 MB, and kept their rooms from shrinking. Why the sweeper hadn't deleted them wasn't traced.
+**The soak still grows faster than its stubs.** With 100 new rooms a second, a sweeper and a retention of 15 s, no record was lost in twelve retentions, and expiry was 2 to 5 s late. But the index went from 9 MB at 75 s to 19 MB at 180 s, and to 16 MB with the patch below. In a run with that patch, 9,367 of 15,000 rooms still had their marks after 150 s, where about 3,000 had records. Those took 8 MB, and kept their rooms from shrinking. The nodes [now offer such rooms again](bugs/last-visit-leaves-an-expired-rooms-marks.md).
 
 ## Why stubs don't end
 

@@ -1,20 +1,19 @@
 # If every copy of a short record is lost, later ones go with it (open)
 
+Status: fixed in part. Only fresh records still do.
+
 **Found by** the tests of short records, as the price of that design.
 
-**How it shows.** A block rots on all three nodes before its period is merged, or in a period that stays short. Up to 1,023 sound, acknowledged records after it are then refused as `chain` too. No answer is wrong.
+**How it showed.** A block rotted on all three nodes before its period was merged, or at any time in a period that stayed short. Up to 1,023 sound, acknowledged records after it were then refused as `chain` too. No answer was wrong.
 
 **Cause.** A short record leaves out the values that earlier ones gave.
 
-**Tried.** [Spelling out each draft](../../experiments/blocks-that-stand-alone/README.md) as it becomes a block passes the test below. Both ran `BenchmarkAStoreTakesTheDay`, alternately, on four busy cores:
+**Fix.** Every merged block now stands alone. So does a fresh one, if its node has cores to spare. [Two designs were measured](../blocks-that-stand-alone.md).
 
-| | CPU a record, µs | Bytes a record |
-| --- | --- | --- |
-| Blocks stay short | 0.97, 0.92, 0.93 | 18.8 |
-| Each is spelled out | 2.97, 2.81, 3.11 | 16.2 to 17.1 |
+**Test.** `TestRecordsOutliveTheLossOfEveryCopyOfAnEarlierBlock` in `internal/capture/node`, and `TestAMergedShortBlockOutlivesTheLossOfTheOneBefore` in `internal/capture/store`.
 
-That is 2.5 more cores on each of three nodes at the peak, which they don't have. It also isn't a whole fix: a draft is spelled out from the blocks before it, so records that come after unnoticed rot still rest on that. [Caching values](../sending-short-records.md) would close this, and costs more. So short blocks stay. The whole day on real nodes wasn't run with the patch.
+**Cost.** A lightly loaded node takes 15% more CPU on small values, and 60 to 70% more on JSON. A short merge takes half as long again, and 2% more bytes.
 
-**Not tried.** Spelling drafts out only while cores are spare, which would shorten the exposure off the peak from a period to a minute.
+**What is open.** Records rest on earlier ones while they are in a draft, which is a minute at most. If all homes are loaded, they do until their merge. Either design would triple the store's CPU at the peak, which three small nodes don't have.
 
-**Test.** `TestOpenBugRecordsOutliveTheLossOfEveryCopyOfAnEarlierBlock` in `internal/capture/node`, expected to fail.
+**Expected to fail.** `TestOpenBugALoadedNodesFreshRecordsOutliveTheLossOfAnEarlierBlock` in `internal/capture/node`.

@@ -14,6 +14,6 @@ Status: fixed in part. A room shrinks to a stub, which has no end.
 
 **Cost.** Level 4. Each node goes over its rooms in use once a period, and asks the other candidates about each expired one. Loading a room that has no usual key takes one more lookup.
 
-**What is open.** A stub takes 80 to 94 bytes a log for good, which is about 200 GB a year on each of twelve nodes at 100 new rooms a second. In the soak, many expired rooms also kept their marks, for a reason that wasn't found. It is no lag: two minutes after a load of 9,000 rooms, 3,526 still had them. A refill still grows with the stubs, by 2 s for 20,000. An end was [built and left out](../stubs.md#why-stubs-dont-end), since healthy rooms were then refused when they loaded again.
+**What is open.** A stub takes 80 to 94 bytes a log for good, which is about 200 GB a year on each of twelve nodes at 100 new rooms a second. A refill still grows with the stubs, by 2 s for 20,000. An end was [built and left out](../stubs.md#why-stubs-dont-end), since healthy rooms were then refused when they loaded again.
 
 **Expected to fail.** `TestOpenBugAnExpiredRoomStaysInTheIndex` in `internal/capture/node`.

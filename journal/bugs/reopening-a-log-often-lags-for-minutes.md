@@ -20,6 +20,8 @@ A run with automatic positions now opens by [riders](../openings.md), and in a l
 
 **Given up: forgetting runs that never closed.** A trial had a recorder declare each run that it ends unclosed as `Abandoned`, also from a dead one's spool, and the nodes forget those like closed ones. Ten such runs then went, and the recorder's tests and the quick share of the fault simulation passed. But `record` could no longer exit while the nodes were out of reach, though all was saved. Sealed runs, and those whose spools never come, would still have stayed. That is worse than some hundred bytes for each restart, so the trial was undone. Declaring only if a node answers at once would avoid the wait, and was not built.
 
+**Given up: forgetting sealed runs.** A sealed run with automatic positions changes no answer once it lies before the log's oldest, and nodes refuse its tail with or without its claim. But letting `Past.Covers` take it left the log of a trial with all its runs, since `StubClaim` waits for every run to close. A run by number can't go at all: with no claim, its records past the floor would be refused, where today they are saved.
+
 **What failed on the way.** At first any run in a queue took the short way. Behind one that had filled a gap it would not have seen the later records, and not been compared with them.
 
 **Expected to fail.** `TestOpenBugRunsThatNeverClosedAreKeptForGood` in `internal/capture/node`.

@@ -16,6 +16,9 @@
 
 The first two were mended before the third was found. Records that stay too long are the lesser harm.
 
-**For another try.** Never date replayed records before a skip. Or move no clock, and take a floor that all the other homes have.
+**For another try.** Never date replayed records before a skip. Or move no clock, and take a floor that all the other homes have, though that frees no file. These were weighed since, and not built:
+
+- Counting the stop only for the files from before it would age the copies that the node then fetches, which are dated by their ages.
+- Skipping the clock at the start, and holding expiry back until a peer confirms the stop, dates everything rightly. But the ages that it gives its peers, the marks' lapse and a rebuilt index would each have to allow for a skip that was false.
 
 **Test.** `TestOpenBugAStopCountsTowardsRetentionOnceAPeerHasRunThroughIt` in `internal/capture/node`, expected to fail.

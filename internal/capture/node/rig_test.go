@@ -54,6 +54,7 @@ type host struct {
 	fs      *vfs.MemFS
 	wrap    func(vfs.FS) vfs.FS // if set, makes the disk faulty
 	memory  int64               // if set, less than is usual
+	isIdle  bool                // it spells its drafts out, where the others keep them short as under load
 	dialled func(net.Conn)      // if set, is given each connection to it
 	log     *slog.Logger        // if set, gets its access log
 	full    atomic.Bool
@@ -149,7 +150,7 @@ func (r *rig) start(names ...string) {
 		if h.witness == nil {
 			h.witness = Must(vfs.NewMem().OpenReadWrite("witness", ""))
 		}
-		n := Must(node.Open(node.Options{Witness: h.witness, View: view, Dir: "data", FS: fs, Now: now, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
+		n := Must(node.Open(node.Options{Witness: h.witness, View: view, Dir: "data", FS: fs, Now: now, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20), KeepsDraftsShort: !h.isIdle}))
 		server := wire.NewServer(view, h.log)
 		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())

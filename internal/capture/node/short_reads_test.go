@@ -118,10 +118,22 @@ func TestWhatRestsOnRecordsThatNoNodeHasIsMissingAsChain(t *testing.T) {
 	})
 }
 
-func TestOpenBugRecordsOutliveTheLossOfEveryCopyOfAnEarlierBlock(t *testing.T) {
+func TestRecordsOutliveTheLossOfEveryCopyOfAnEarlierBlock(t *testing.T) { loseAnEarlierBlock(t, true) }
+
+func TestOpenBugALoadedNodesFreshRecordsOutliveTheLossOfAnEarlierBlock(t *testing.T) {
 	OpenBug(t, "a-lost-short-record-takes-later-ones")
+	loseAnEarlierBlock(t, false)
+}
+
+func loseAnEarlierBlock(t *testing.T, isIdle bool) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(24 * time.Hour)
+		r.kill(r.names()...)
+		for _, h := range r.hosts {
+			h.isIdle = isIdle
+		}
+		r.start(r.names()...)
+		r.awaitReady(r.names()...)
 		rec := r.server("recorder", r.TempDir())
 		first := map[string]int64{}
 		for _, to := range []int{10, 20} {

@@ -11,8 +11,9 @@ import (
 )
 
 // To spell a record out and encode it takes several times as long as it did to receive it, which a node at its peak
-// doesn't have. So the blocks of a period that came too fast are joined as they are, and only compressed harder.
-// They take twice the bytes of whole ones. Readers treat them as fresh ones, and check their chains.
+// doesn't have. So the blocks of a period that came too fast are joined as they are, given the values
+// that they rest on, and compressed harder. They take twice the bytes of whole ones.
+// Readers treat them as fresh ones, and check their chains.
 
 // spellingRatePerCore is for Options.SpellingRate.
 const spellingRatePerCore = 1 << 20
@@ -56,7 +57,7 @@ type shortPart struct {
 var shortJoiners = sync.Pool{New: func() any { return new(shortJoiner) }}
 
 // joinShort is joinBlocks for short ones, which it leaves so. It trusts the encoder, as the making of those did.
-func (m *merge) joinShort(room string, group []usedBlock) (joined joinedBlock, err error) {
+func (m *merge) joinShort(sp *spelling, group []usedBlock) (joined joinedBlock, err error) {
 	if f, _ := m.store.shelf.lookUp(group[0].at.file); len(group) == 1 && f.series != 0 {
 		return group[0].unchanged(), nil
 	}
@@ -70,7 +71,10 @@ func (m *merge) joinShort(room string, group []usedBlock) (joined joinedBlock, e
 		}
 	}
 	joined.replacements = j.concatenate()
-	if j.encoded, err = block.AppendShortToKeep(j.encoded[:0], room, &j.batch); err != nil {
+	if err := sp.standAlone(&j.batch); err != nil {
+		return joined, err
+	}
+	if j.encoded, err = block.AppendShortToKeep(j.encoded[:0], sp.room, &j.batch); err != nil {
 		return joined, err
 	}
 	joined.Data = bytes.Clone(j.encoded)

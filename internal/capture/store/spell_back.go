@@ -111,3 +111,11 @@ func (sp *spelling) spanFrom(id RunID, pos history.Pos) (*history.Span, error) {
 	}
 	return nil, err
 }
+
+// standAlone gives a batch the values that it rests on, so that the loss of an earlier block can't take it along.
+func (sp *spelling) standAlone(b *short.Batch) error {
+	defer sp.recycle()
+	return b.StandAlone(func(lacking *short.LookBack, span *short.Span) error {
+		return sp.lookBack(RunID{sp.room, span.Replica, span.Epoch}, new(spelledRun), lacking, span.First)
+	})
+}

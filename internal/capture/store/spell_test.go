@@ -411,3 +411,21 @@ func TestLostBlocksAreTriedAgainAfterARestart(t *testing.T) {
 		wantWhole(t, s.Store, l, 1)
 	})
 }
+
+func TestDraftsAreSpelledOutOnlyWhileThereIsRoomToSpare(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		opened := Must(Open(Options{Dir: "data", FS: vfs.NewMem(), Memory: 16 << 20, Level: shortLevel, SpellsDrafts: true}))
+		s, l := &shortStore{merging: &merging{Store: opened}, t: t}, packtest.NewKeyedLog("r", "a", 1, 30)
+		defer s.Close()
+		s.shelve(l, 1, 10, 10)
+		Equal(t, "short blocks while it is idle", s.shortBlocks(), 0)
+		s.ingest.worked.Store(int64(cap(s.ingest.cores)) * int64(loadInterval) / 4)
+		s.ingest.measureLoad()
+		s.shelve(l, 11, 20, 10)
+		Equal(t, "under load", s.shortBlocks(), 1)
+		time.Sleep(2 * loadInterval)
+		s.shelve(l, 21, 30, 10)
+		Equal(t, "afterwards", s.shortBlocks(), 1)
+		wantWhole(t, s.Store, l, 1)
+	})
+}

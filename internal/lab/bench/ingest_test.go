@@ -48,7 +48,7 @@ func BenchmarkAStoreTakesTheDay(b *testing.B) {
 	packs := mapDayPacks(b, *dayPacks)
 	bulk.UseHugePages(2 << 30) // these two as in a node
 	go bulk.KeepUnder(b.Context(), 1500<<20)
-	s := Must(store.Open(store.Options{Dir: b.TempDir(), Level: uint8(*dayLevel)}))
+	s := Must(store.Open(store.Options{Dir: b.TempDir(), Level: uint8(*dayLevel), Memory: dayMemory()}))
 	defer s.Close()
 	appendAll(s, packs[:len(packs)/2])
 

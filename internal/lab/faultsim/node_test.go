@@ -108,7 +108,7 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 	voter := Must(membership.NewVoter(view, vote, func(vote []byte) error { return save(func() { h.vote = vote }) }))
 	n, err := node.Open(node.Options{
 		View: view, Dir: dataDir, FS: h.drive.mount(p), Dial: h.network.dialer(p), Now: h.clock.now,
-		Memory: h.memory, SpellingRate: h.spellingRate(), Witness: memory, Logger: h.logger(p),
+		Memory: h.memory, SpellingRate: h.spellingRate(), KeepsDraftsShort: !*idleNodes, Witness: memory, Logger: h.logger(p),
 	})
 	if err != nil {
 		return err

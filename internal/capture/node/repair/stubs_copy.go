@@ -35,7 +35,7 @@ func (s *server) addStub(reply *protocol.InventoryReply, room string) (size int6
 	} else if len(stub.Floors) == 0 { // it was made on a spare
 		return 0, !s.view.Map().IsHome(cluster.PartitionOf(room), s.view.Config().Name), nil
 	}
-	if isMarked, err := hasMarks(s.store, room); isMarked {
+	if written, err := lastMarked(s.store, room); !written.IsZero() {
 		return 0, false, err
 	}
 	sent := protocol.Stub{Room: room}
