@@ -195,6 +195,7 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 	if f.host != nil && !f.parted.Load() && (!f.ended.Load() || in.tally.Short()) || hook.HoldsUpInput(f.rec) {
 		hook.Bereave(f.rec)
 	}
+	f.stopping.Store(true)
 	stopErr := unreported(f.rec.Stop(saving))
 	stopWarning()
 	if late := context.Cause(refused); late != nil {

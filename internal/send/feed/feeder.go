@@ -34,8 +34,9 @@ type feeder struct {
 
 	registration registration
 
-	ended  atomic.Bool // such a host's input was read to its end
-	parted atomic.Bool // the input has ended in an empty line, by which such a host says that it holds no more
+	ended    atomic.Bool // such a host's input was read to its end
+	parted   atomic.Bool // the input has ended in an empty line, by which such a host says that it holds no more
+	stopping atomic.Bool // the recorder is
 
 	turn    chan struct{} // a lock on the rest, which run may hold for long while the spool is full
 	rec     *recorder.Recorder
@@ -81,9 +82,24 @@ func (f *feeder) run() error {
 		return err
 	}
 	if f.live {
-		return f.each(f.in.Reader, f.take)
+		err := f.each(f.in.Reader, f.takeOrPass)
+		if errors.Is(err, recorder.ErrClosed) { // nothing else would tell of that line's run
+			hook.Bereave(f.rec)
+		}
+		return err
 	}
 	return f.each(f.in.Reader, f.takeOrHold)
+}
+
+// takeOrPass goes on reading while the recorder stops, past the lines of logs that stay unclosed anyway.
+func (f *feeder) takeOrPass(line *lines.Line, number uint64) error {
+	l := f.logs[logName{line.Room, line.Replica}]
+	beginsNoRun := line.End || l != nil && (l.hasRecords() || l.announced)
+	err := f.take(line, number)
+	if beginsNoRun && f.stopping.Load() && errors.Is(err, recorder.ErrClosed) && !hook.HoldsUpInput(f.rec) {
+		return nil
+	}
+	return err
 }
 
 func (f *feeder) each(in *lines.Reader, take func(line *lines.Line, number uint64) error) error {

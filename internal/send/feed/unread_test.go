@@ -3,9 +3,12 @@ package feed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -47,5 +50,31 @@ func TestASpoolThatLeftLinesInThePipeAnswersForNobody(t *testing.T) {
 		Equal(t, "whether it may lack a run", orphan.Partial(), isPartial)
 		Check(orphan.Close())
 		Check(writing.Close())
+	}
+}
+
+func TestARunThatBeginsWhileRecordStopsLeavesItsSpoolPartial(t *testing.T) {
+	const restore = `{"room":%q,"replica":"a","restore":{"cut":{},"state":{}}}` + "\n"
+	for lateRoom, isPartial := range map[string]bool{"open": false, "new": true} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			reading, writing := io.Pipe()
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() {
+				w := Writer{Lines: reading, Replies: io.Discard, OnError: func(error) {}, OnWarning: func(error) {}, OnNote: func(string) {}}
+				_ = Run(ctx, uplink.Single("cluster", outOfReach{}), recorder.Options{Spool: dir, WaitWhenFull: true}, w) // it is interrupted
+			})
+			Must(fmt.Fprintf(writing, restore, "open"))
+			synctest.Wait()
+			stop()
+			time.Sleep(savingGrace / 2)
+			Must(fmt.Fprintf(writing, restore+restore, "open", lateRoom))
+			running.Wait()
+			Check(writing.Close())
+		})
+		orphan := Must(spool.Adopt(dir, "cluster"))[0]
+		Equal(t, "whether it may lack a run, after a line of the room "+lateRoom, orphan.Partial(), isPartial)
+		Check(orphan.Close())
 	}
 }

@@ -18,10 +18,13 @@ func (r *Recorder) hostAge() time.Duration { return time.Duration(r.age.Load()) 
 func (r *Recorder) TagNextRun(tag uint64) { r.nextTag.Store(tag) }
 
 // Bereave says that the host has gone, perhaps with records of any log. The recorder then ends without leaving the roll, and so counts as silent.
-// Nor does a later one on its folder answer for it.
+// Nor does a later one on its folder answer for it. It may be called while the recorder stops.
 func (r *Recorder) Bereave() {
-	r.bereaved.Store(true)
-	r.spool.MarkPartial()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.bereaved.Store(true); !r.isReleased {
+		r.spool.MarkPartial()
+	}
 }
 
 // holdUpInput is for a wait for room. A live writer's lines then wait in its pipe, and no tally says whether they open a run.
