@@ -17,3 +17,5 @@
 **What is open.** A room that no sweeper saw, or whose marks are lost, gets the narrowed `agree` and not the refusal. `TestOpenBugAFaultyReplicaThatExpiredUnsweptIsNoAgreement` is expected to fail. To refuse it without refusing healthy rooms takes a record of which replica went on from an expired log.
 
 To refuse unless the marks say that a sweeper saw that replica was weighed, and not built. A healthy room's marks are deleted once it has wholly expired. If it has no lists and takes a new name at each load, it would then never agree again.
+
+**Built since, and not kept.** With [a patch](../../experiments/refuse-the-unseen) for that, the open test passes. But all the healthy and healed rooms with no marks in this bug's own test are then refused too, and so is that of `TestAClosedLogWithNoRetainedEventNeedsNoMatch`. No reader can do better. A faulty closer and a sound one leave the nodes the same facts but for one hash, and no other hash at those events is left to hold it against. So every room with no lists would be refused once a replica had left it a retention ago, if it has no sweeper, or if the marks are of an earlier release.
