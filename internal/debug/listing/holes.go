@@ -9,16 +9,20 @@ import (
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/roster"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
+
+// mostDated bounds the holes whose ages one listing works out from records. The others count from the sweeper's first sight.
+const mostDated = 16
 
 // sortOutHoles notes the events that live replicas seem to have skipped, and leaves out those that may yet come.
 // It returns apart those that are old, but whose recorders are silent: the event may lie in what they haven't sent.
 func (r *lister) sortOutHoles(current []*finding.Finding) (kept, unheard []*finding.Finding, err error) {
 	l, now := r.listed, r.Now()
 	var holes []facts.Hole
-	fresh := map[string]source.Log{}
+	fresh, dated := map[string]source.Log{}, 0
 	l.HoleDue, l.VouchDue = time.Time{}, time.Time{}
 	for _, found := range current {
 		if seam, err := r.Gate.SeamUnder(found.Named()); err != nil {
@@ -41,6 +45,12 @@ func (r *lister) sortOutHoles(current []*finding.Finding) (kept, unheard []*find
 			continue
 		}
 		h := r.holeAt(shown, now)
+		if isYoung := now.Sub(h.Since) < facts.HoleGrace; isYoung && dated < mostDated {
+			dated++
+			if age := r.ageOnNodes(shown); age > now.Sub(h.Since) {
+				h.Since = now.Add(-age)
+			}
+		}
 		old := now.Sub(h.Since) >= facts.HoleGrace
 		if old && h.Through.Pos == 0 && log.Tail == source.Live {
 			if _, asked := fresh[log.Replica]; !asked {
@@ -127,6 +137,19 @@ func (r *lister) holeAt(at history.Place, now time.Time) facts.Hole {
 	}
 	h.At = at
 	return h
+}
+
+// ageOnNodes is how much of a hole's grace a cluster had seen pass before this listing, as a query counts it.
+func (r *lister) ageOnNodes(shown history.Place) time.Duration {
+	first, _ := r.Retained(shown) // a record that can't be read only proves nothing
+	if first == nil || first.Log.Idle == 0 {
+		return 0
+	}
+	age, err := scope.ProvedAge(first, first.Log.End)
+	if err != nil {
+		return 0
+	}
+	return scope.Grace - max(scope.GraceLeft(first.Log, shown.Pos, scope.Grace-age), 0)
 }
 
 // merged sorts holes by place, and keeps one for a run's neighbours that are as old, or have lasted.

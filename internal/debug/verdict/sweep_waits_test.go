@@ -53,6 +53,34 @@ func TestAHoleAtACloseGetsItsGraceHoweverOldItsRecordsSeem(t *testing.T) {
 	})
 }
 
+// idling is a cluster that has had its logs' last records since some time.
+type idling struct {
+	distant
+	since time.Time
+}
+
+func (s idling) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.distant.Head(ctx, room)
+	for i := range head.Logs {
+		head.Logs[i].Idle = time.Since(s.since)
+	}
+	return head, err
+}
+
+func TestAHolesGraceRunsFromWhenTheNodesGotIt(t *testing.T) {
+	for _, tail := range []source.Tail{source.Live, source.Closed} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(skipOnB)
+			w.SetTail(room, "b", tail)
+			s := w.sweeper(idling{distant{world: w}, time.Now()})
+			for _, want := range []int{0, 0, 1} {
+				time.Sleep(4 * time.Second)
+				Equal(t, "splits", len(Must(s.Sweep(t.Context(), room)).Splits), want)
+			}
+		})
+	}
+}
+
 func TestASkipThatWaitsForASilentRecorderHasADueTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(skipOnB)
