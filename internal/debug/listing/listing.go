@@ -45,6 +45,8 @@ type Listing struct {
 	Unsettled    []*report.Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
 	Withdrawn    []*report.Culprit `json:",omitempty"` // those that were listed: skips whose events have come since, and splits that are now expected
 	Crowded      []*report.Culprit `json:",omitempty"` // those that were listed before they had healed, and have made way for others
+	// Refuted are the drifts that later records show to have been none, as when the others' checks have the same change. Withdrawn has them too.
+	Refuted []*report.Culprit `json:",omitempty"`
 	// Uncovered are those of Splits that were their incidents' first only for an expectation. They stay if that is withdrawn.
 	Uncovered []*report.Culprit `json:",omitempty"`
 	// Apart are the replicas in use that differed when they were last compared. One whose log has ended and expired stays.

@@ -29,6 +29,7 @@ func (r *lister) followUp(last Listing) {
 		return hasLost(r.Extent, was) || slices.ContainsFunc(l.Splits, func(now *report.Culprit) bool { return mayRestate(now, was) })
 	}
 	l.Withdrawn = slices.DeleteFunc(slices.Clone(last.Withdrawn), isOver)
+	l.Refuted = slices.DeleteFunc(slices.Clone(last.Refuted), isOver)
 	l.Crowded = slices.DeleteFunc(slices.Clone(last.Crowded), func(was *report.Culprit) bool { return was.Healed != report.Healed || isOver(was) })
 	for _, was := range slices.Concat(last.Crowded, last.Unsettled, last.Splits) {
 		isBlind := func() bool { return behind || l.WrongReducer || hasGapAfter(r.Extent, was) }
@@ -53,11 +54,13 @@ func (r *lister) followUp(last Listing) {
 			}
 		case was.Kind == report.Skipped && !slices.ContainsFunc(r.All, concerning(was)):
 			l.Withdrawn = append(l.Withdrawn, outlineOf(was))
+		case was.Kind == report.Drift && r.leavesNoTrace(was, last):
+			l.Withdrawn, l.Refuted = append(l.Withdrawn, outlineOf(was)), append(l.Refuted, outlineOf(was))
 		}
 	}
 	l.Crowded = l.Crowded[max(len(l.Crowded)-mostCrowded, 0):]
 	newest := func(splits []*report.Culprit) []*report.Culprit { return splits[max(len(splits)-ListedSplits, 0):] }
-	l.Unsettled, l.Withdrawn = newest(l.Unsettled), newest(l.Withdrawn)
+	l.Unsettled, l.Withdrawn, l.Refuted = newest(l.Unsettled), newest(l.Withdrawn), newest(l.Refuted)
 	if len(l.Unsettled) > 0 && !slices.ContainsFunc(l.Splits, func(c *report.Culprit) bool { return c.Healed == report.Unhealed }) {
 		l.Unexplained = cmp.Or(l.Unexplained, fmt.Sprintf(
 			"a split (%s) can no longer be proved, and nothing shows that it has healed: a check on each replica at the same events settles it", l.Unsettled[0].Kind))
@@ -131,6 +134,13 @@ func concerning(c *report.Culprit) func(*finding.Finding) bool {
 		}
 		return slices.ContainsFunc(found.At[:], func(at history.Place) bool { return at.Pos > 0 && c.Positions[at.Replica] == at.Pos })
 	}
+}
+
+// leavesNoTrace reports whether the judge finds neither a listed split nor anything new, which might be the same in another form.
+func (r *lister) leavesNoTrace(was *report.Culprit, last Listing) bool {
+	return !slices.ContainsFunc(r.All, func(found *finding.Finding) bool {
+		return concerning(was)(found) || !slices.ContainsFunc(last.Splits, func(other *report.Culprit) bool { return concerning(other)(found) })
+	})
 }
 
 // stillSuspects reports whether the judge still finds a split, and doesn't see it heal.

@@ -184,7 +184,7 @@ func (f *Finding) takeEnd(splits []Finding) bool {
 	if i < 0 || f.withdrawn || !splits[i].withdrawn && f.Healed == report.Healed {
 		return false
 	}
-	if f.withdrawn = splits[i].withdrawn; f.Healed != report.Healed {
+	if f.withdrawn, f.refuted = splits[i].withdrawn, splits[i].refuted; f.Healed != report.Healed {
 		f.Healed = splits[i].Healed
 	}
 	return true

@@ -71,18 +71,20 @@ type Finding struct {
 	keyless   map[string]history.Pos // as in entry
 	withdrawn bool                   // it pages no more: it is a skip whose event has come, or another split that is now expected
 	mended    bool                   // it is delisted since it has healed past its records
+	refuted   bool                   // it is withdrawn as a drift that was none
 	delisted  bool                   // it is withdrawn, or has healed since it made way for others
 }
 
 func (f Finding) isDelisted() bool { return f.delisted }
 
 // wasNoSplit reports whether later records have shown that. An expectation explains no skip, and unmakes no split.
-func (f *Finding) wasNoSplit() bool { return f.withdrawn && f.Kind == report.Skipped }
+func (f *Finding) wasNoSplit() bool { return f.withdrawn && (f.Kind == report.Skipped || f.refuted) }
 
 // delistedOf returns the findings that a proof has ended outside the list.
 func delistedOf(room string, listing verdict.Listing) (delisted []Finding) {
 	for i, c := range slices.Concat(listing.Withdrawn, listing.Crowded, listing.Mended) {
 		f := findingOf(room, c)
+		f.refuted = slices.ContainsFunc(listing.Refuted, func(other *report.Culprit) bool { return findingOf(room, other).Incident == f.Incident })
 		f.mended = slices.Contains(listing.Mended, c)
 		if f.delisted, f.withdrawn = true, i < len(listing.Withdrawn); f.withdrawn || f.Healed == report.Healed {
 			delisted = append(delisted, f)

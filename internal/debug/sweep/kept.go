@@ -56,6 +56,7 @@ type facts struct {
 	LastSoundCheck   *report.SoundCheck `cbor:",omitempty"`
 	FirstGroup       string             `cbor:",omitempty"`
 	Withdrawn        bool               `cbor:",omitempty"`
+	Refuted          bool               `cbor:",omitempty"`
 	Nondeterministic bool               `cbor:",omitempty"`
 }
 
@@ -63,7 +64,7 @@ func encodeFacts(f *Finding, replicas []string) []byte {
 	return protocol.Encode(facts{
 		Format: factsFormat, Incident: f.Incident, With: f.With, Healed: f.Healed,
 		Group: f.Group, Build: f.Build, Builds: f.Builds, Replicas: replicas, Readings: f.Readings, ShownBy: f.ShownBy,
-		LastSoundCheck: f.LastSoundCheck, Withdrawn: f.withdrawn, FirstGroup: f.FirstGroup, Nondeterministic: f.Nondeterministic,
+		LastSoundCheck: f.LastSoundCheck, Withdrawn: f.withdrawn, Refuted: f.refuted, FirstGroup: f.FirstGroup, Nondeterministic: f.Nondeterministic,
 	})
 }
 
@@ -88,7 +89,8 @@ func DecodeKept(keepsakes []protocol.Keepsake, m *cluster.Map) (kept []Finding, 
 		f := Finding{
 			Room: k.Room, Incident: stored.Incident, With: stored.With, Keys: []string{}, Healed: stored.Healed, Found: time.Unix(k.Found, 0),
 			Cause: Cause{Group: stored.Group, Build: stored.Build, Builds: stored.Builds, Readings: stored.Readings}, ShownBy: stored.ShownBy,
-			LastSoundCheck: stored.LastSoundCheck, withdrawn: stored.Withdrawn, FirstGroup: stored.FirstGroup, Nondeterministic: stored.Nondeterministic,
+			LastSoundCheck: stored.LastSoundCheck, withdrawn: stored.Withdrawn, refuted: stored.Refuted,
+			FirstGroup: stored.FirstGroup, Nondeterministic: stored.Nondeterministic,
 		}
 		if f.Shown != 0 {
 			f.Time = time.Unix(0, f.Shown).Truncate(time.Second) // as in a sweeper's report

@@ -71,6 +71,14 @@ func TestAKeptReportCallsNoOtherSplitLasting(t *testing.T) {
 	Equal(t, "the later split's healing", r.Lasting.Healed, report.HealingUnknown)
 }
 
+func TestAKeptDriftThatWasNoneHasNoRow(t *testing.T) {
+	ended := []*report.Culprit{drift("a", 1)}
+	f := findingOf("r", ended[0])
+	f.takeEnd(delistedOf("r", verdict.Listing{Withdrawn: ended, Refuted: ended}))
+	kept := Must(DecodeKept([]protocol.Keepsake{{Value: encodeFacts(&f, nil)}}, new(cluster.Map)))
+	Equal(t, "rows", len(markKept(nil, kept)), 0)
+}
+
 func TestAnExpectationOnlyMarksAKeptIncident(t *testing.T) {
 	for _, kind := range []report.Kind{report.Misapplied, report.Skipped} {
 		split := &report.Culprit{Kind: kind, ID: &history.ID{Origin: "a", Seq: 5}, Healed: report.Healed}

@@ -59,6 +59,25 @@ func TestASkipIsWithdrawnOnceItsEventComes(t *testing.T) {
 	})
 }
 
+func TestADriftIsWithdrawnOnceTheOthersShowTheSameChange(t *testing.T) {
+	for others, want := range map[string]int{"x=500": 1, "x=7": 0} {
+		p, a, b := newPlay()
+		run(1, "x+1", a, b)
+		a.log("check", "state")
+		b.log("check", "state")
+		b.secretly("x=500")
+		b.log("check", "state")
+		src := p.capture()
+		Equal(t, "splits at first", len(p.sweep(t, src).Splits), 1)
+		a.secretly(others)
+		a.log("check", "state")
+		b.records[2] = nil // which it has
+		p.captureMore(src, 2)
+		listing := p.sweep(t, src)
+		Equal(t, "withdrawn and refuted after "+others, [2]int{len(listing.Withdrawn), len(listing.Refuted)}, [2]int{want, want})
+	}
+}
+
 func TestAnEventInFlightDoesNotUndoAListedHealing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld("")
