@@ -67,7 +67,7 @@ func TestAnIssueRevokesWhatExpiredOverADayAgo(t *testing.T) {
 }
 
 func TestEveryFieldThatAnAdminSetsShowsAsAChange(t *testing.T) {
-	derived := []string{"Version", "Forgotten", "LostZone", "LostElsewhere", "Unspread", "Placed"}
+	derived := []string{"Version", "Forgotten", "LostZone", "LostElsewhere", "Unspread", "Placed", "Lengthened"}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Map]()) {
 		if !field.IsExported() || slices.Contains(derived, field.Name) {
 			continue
