@@ -8,7 +8,7 @@
 
 **Fix.** Every excused hole is followed along its lineage, also past the range. If that is replaced while it still lacks the event, the hole is timed over all its lives, each by its own clock. After 10 s `agree` is refused as `undecided`.
 
-**Test.** `TestAHoleIsTimedAlongItsLineageForEveryQuestion` in `internal/debug/verdict`, which failed without the fix. Both scripts pass.
+**Test.** `TestAHoleIsTimedAlongItsLineageForEveryQuestion` in `internal/debug/verdict`, which failed without the fix. Both scripts pass. `TestAHoleBetweenTwoLivesOfOneReplicaHasOneAnswerAtEveryPace` had pinned `agree` under an `--until` inside such a hole, and now demands the refusal at every pace.
 
 **Cost.** No more refusals in 180 generated rooms with late parents among lives.
 
