@@ -16,4 +16,6 @@ The next pass begins at the edge. Its first steps mostly aren't thinned, so the 
 
 **Fix.** Only for a stretch that is thinned and sound, which [keeps its marks](../privacy.md#against-real-states). The rest needs thinning across keys and past faults.
 
+**Tried since.** To let a repeat or a check that changes nothing pass for no fault changed none of the test's four rooms. In the room with repeats that was traced, no such step was odd: applied ones were. Those are spared, so they count as faults at each later thinning, and `hidesMatch` then refused 58 cuts. It would take a way to give the judge such a match without its steps.
+
 **Test.** `TestOpenBugAStretchThatOutlastsRetentionIsSweptAgainAndAgain` in `internal/lab/truth`.
