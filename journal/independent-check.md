@@ -513,6 +513,18 @@ The other two lists were held against the code and the tests' names, less closel
 | Shedding, 5 to 7 | Kept |
 | 8. Never shed catching up | It has a floor of 18% of a node, but third copies only 2 to 4%. |
 
+## The schedule `registry` at level 4
+
+The load was as above, on three cores of a machine with a load average near 100. The schedule, the seed and the judge were unchanged.
+
+| Commit | Broken |
+| --- | --- |
+| ebf1e55b | 301 needless refusals, and 3 late listings |
+| The next that touches this file | 0 |
+
+- **Eight refusals, and the listings,** were in rooms whose `record` was killed and continued: [the rest of that bug](bugs/killed-record-costs-its-rooms-the-registry.md), which was then mended.
+- **293 refusals** were of the probe's own making. It closed all its recorders before it read back, and since level 4 [a registry that no server can read](a-registry-on-the-roll.md) rightly refuses. It now keeps one idle recorder until the end. The same answers are demanded as before.
+
 ## Not checked
 
 - Two outages in quick succession. In [a rehearsal](choosing-nodes.md#the-rehearsal-of-the-check) at 326d3d3, a power loss on all of three nodes and a sweeper, with one disk emptied, came 27 s after a cut from all. **Acknowledgements then took 11.1 s.** Nothing since has addressed that. Here the outages are four minutes apart.

@@ -23,13 +23,16 @@ Two mistakes in who answers for whom were found on the way. A recorder that star
 
 **Residue.** A server that has never reached a node, where no running peer lists the replica. No fix is possible: `TestNoNodeCanTellAServerThatItNeverHeardFromNone` plays one past with that server and one without. The nodes have the same rolls, claims and records in both, and the right answers are `misapplied` and `agree`. To refuse both is to refuse for good every room that a replica has left. A recorder could wait for a node before it starts, but then a cut in capture would stop the product.
 
-**Recording more.** Three ways were built.
+**Recording more.** Four ways were built.
 
 | What is recorded | What it ends | Why that isn't all |
 | --- | --- | --- |
 | [The registry, on the roll](unread-registry-is-taken-for-empty.md) | Every such server with a registry | It takes a database. |
 | [A newcomer, on a second node](server-that-one-node-knows-is-passed-over.md) | One that has reached any node | This one has reached none. |
 | Each opening, on two nodes, before the load | All of it: `TestLoadsThatWaitForTheNodesLeaveNoUnheardRun`, with a registry that takes no row | Every load fails while the nodes are out of reach, so it isn't the default. |
+| One record, on two nodes, before the server's first load | All of it, at no cost to later loads: `TestAServerThatWaitsForTheNodesOnceLeavesNoUnheardRun` | No server can start while the nodes are out of reach, and `Open` promises never to wait. A host can do it today, by a `Flush`. |
+
+No other fact can do it. A reader has only what reaches a node, and this server sends nothing that does: not by a peer, a snapshot or a database, since each of those is a trace that counts already. So the two pasts differ to a reader only if the server's load waits for some write of its own, as in the rows above. A list of servers that is made beforehand would have to be written by whoever starts them, which is such a wait too.
 
 With no registry, nothing that such a server writes crosses the cut. `TestOpenBugAServerThatNoNodeHasHeardGetsNoAgreement` is expected to fail.
 

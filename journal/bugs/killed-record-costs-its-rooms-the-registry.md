@@ -8,7 +8,9 @@
 
 **Fix.** A dead recorder stays on the roll until its spool is sent, so the roll rules out the second. For the first, a recorder's sessions share their last eight bytes, and from level 4 the roll says so of each. A run whose session ends otherwise is none of theirs. A first fix had covered only recorders in their first sessions, which a restart of the registry's database now ends.
 
-**Tests.** `TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer`, and `TestAKilledRunIsHeldByNoSilentServerThatHasChangedSessions`, which was expected to fail.
+The schedule then still failed. A server that only its rows tell of was enrolled with no such word, and so was one whose promise a node had only from a peer. A row now says it too, and a node notes it from the first vouch.
+
+**Tests.** `TestNorByOneThatOnlyItsRowsTellOf`, `TestARunThatItsHeirHasOvertakenIsHeldByNoSilentServer`, and `TestAKilledRunIsHeldByNoSilentServerThatHasChangedSessions`, which was expected to fail.
 
 **Cost.** None. A silent recorder of v0.6 that has changed sessions still gets such a room refused.
 

@@ -1,4 +1,4 @@
-# Beside a `null` member, an event that uses a `Date` left a gap (open for classes)
+# Beside a `null` member, an event that uses a `Date` left a gap (open in part)
 
 **Found by** a model tester of the changes to the packages, on the real programs. It is a regression of [listing what a reducer reads](../listing-what-a-reducer-reads.md).
 
@@ -10,4 +10,6 @@
 
 **Cost.** One more run for such an event, and a copy of all that isn't frozen.
 
-**Open.** A class's instance has no true copy, so an event that needs its methods still leaves a gap there. "an instance beside a null member that doesn't matter is no gap" is expected to fail. A reducer that draws a random number or reads the clock leaves one too, since its second run differs for that reason.
+**Fixed: instances.** That copy now has each instance's class and fields. It may lack what the class keeps elsewhere, but the run is bounded, and any difference is still a gap. "an instance beside a null member is a gap only if the member matters" was expected to fail.
+
+**Open.** An instance with private fields has no copy. "nor is one with private fields" is expected to fail. A reducer that draws a random number or reads the clock leaves a gap too, since its second run differs for that reason.

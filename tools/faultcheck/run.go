@@ -77,6 +77,13 @@ func run(ctx context.Context, o options, enough <-chan time.Time, path string) (
 		return err
 	}
 	defer func() { err = errors.Join(err, p.log.close(), ctx.Err()) }()
+	if p.table != nil { // a registry that no server is left to read rightly refuses, so one that holds no room outlasts the reading back
+		idle, err := p.openRecorder(nil)
+		if err != nil {
+			return err
+		}
+		defer p.closeRecorder(ctx, idle)
+	}
 	for _, replica := range []string{"a", "b", "c", "d", "e"} {
 		if p.recorders[replica], err = p.openRecorder(nil); err != nil {
 			break

@@ -1,3 +1,5 @@
+import { replace } from "./inputs.js";
+import { isOnlyFields } from "./json.js";
 import { isBranch, put, type Branch } from "./layout.js";
 
 const settled = new WeakSet<object>();
@@ -16,23 +18,28 @@ export function isSettled(value: unknown): boolean {
 export class Copier {
   readonly #copies = new Map<unknown, object>();
 
-  /** It throws for a class's instance, which has no true copy. */
+  /** An instance may keep more than its fields, so its copy is only for a run that is bounded, and whose outcome is checked. */
+  constructor(readonly copiesInstances = false) {}
+
+  /** It throws for an instance that it doesn't copy. */
   copy(value: unknown): unknown {
     if (isSettled(value)) return value;
     let copy = this.#copies.get(value);
     if (copy) return copy;
-    this.#copies.set(value, (copy = blankFor(value)));
+    this.#copies.set(value, (copy = blankFor(value, this.copiesInstances)));
     if (Array.isArray(value)) for (const element of value) (copy as unknown[]).push(this.copy(element));
-    else for (const [name, field] of Object.entries(value as object)) put(copy as Branch, name, this.copy(field));
+    else if (isBranch(value)) for (const [name, field] of Object.entries(value)) put(copy as Branch, name, this.copy(field));
+    else for (const [name, field] of Object.entries(value as object)) replace(copy as Branch, name, this.copy(field)); // which calls no setter
     return Object.isFrozen(value) ? Object.freeze(copy) : copy;
   }
 }
 
-function blankFor(value: unknown): object {
+function blankFor(value: unknown, copiesInstances: boolean): object {
   const prototype = Object.getPrototypeOf(value) as object | null;
   if (isBranch(value)) return prototype === null ? (Object.create(null) as object) : {};
   if (Array.isArray(value) && Array.isArray(prototype)) return [];
   if (prototype === Date.prototype) return new Date(value as Date);
+  if (copiesInstances && isOnlyFields(value as object)) return Object.create(prototype) as object;
   throw new Error("an instance of a class can't be copied");
 }
 

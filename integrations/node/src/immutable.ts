@@ -160,8 +160,8 @@ class Listing {
     const payload = toJSON(this.action);
     const replay = new ImmutableReplay(layout, reducer, JSON.parse(payload), JSON.parse(tracked.before()) as Branch, tracked.disguised.form);
     const after = new Map(tracked.keys().map((key) => [key, toJSON(layout.get(next, key))]));
-    // The record has a date as a text, on which a replay may fail for that reason alone.
-    const endsAlike = () => replay.endAlike({ after, thrown }, replay.run()) || (tracked.disguised.dates && this.#endsAlikeOnOwnValues({ next, thrown }));
+    // The record has a date or an instance as its JSON, on which a replay may fail for that reason alone.
+    const endsAlike = () => replay.endAlike({ after, thrown }, replay.run()) || ((tracked.disguised.dates || tracked.disguised.instances) && this.#endsAlikeOnOwnValues({ next, thrown }));
     const ended = this.patience.run(performance.now() - this.#began, endsAlike);
     if (ended?.result) return;
     const why = ended ? "the event can't be replayed" : "the room's events take too long to replay";
@@ -170,9 +170,15 @@ class Listing {
 
   /** Runs the reducer on a copy of the replica's own state, less its null members. */
   #endsAlikeOnOwnValues({ next, thrown }: Ending): boolean {
-    if (!this.#trial || !this.tracked.isUnchanged()) return false; // it has no true copy, or was changed in place
-    const [{ layout }, copier] = [this.view, new Copier()];
-    const ending = endingOf(this.reducer, copier.copy(layout.withoutNulls(this.state)), copier.copy(this.action));
+    if (!this.tracked.isUnchanged()) return false; // it was changed in place
+    const [{ layout }, copier] = [this.view, new Copier(true)];
+    let copies: unknown[];
+    try {
+      copies = [copier.copy(layout.withoutNulls(this.state)), copier.copy(this.action)];
+    } catch {
+      return false;
+    }
+    const ending = endingOf(this.reducer, copies[0], copies[1]);
     return !thrown === !ending.thrown && isAlike(layout.withoutNulls(next), layout.withoutNulls(ending.next));
   }
 }

@@ -214,8 +214,22 @@ test("a date beside a null member is a gap only if the member matters", () => {
   assert.ok(spied<{ cards: Cards }>({ cards: { a: null, b: { votes: 0, due: new Date(5) } } }, ["cards.*"], inPlace).play(null).gap);
 });
 
-test("an instance beside a null member that doesn't matter is no gap", openBug("redux-null-member-beside-a-date-leaves-a-gap"), () => {
-  assert.equal(isGapBeside(Object.create({ getTime: () => 5 }) as Date, () => 0), false);
+test("an instance beside a null member is a gap only if the member matters", () => {
+  const due = Object.assign(Object.create({ getTime(this: { ms: number }) { return this.ms; } }) as Date, { ms: 5 });
+  assert.deepEqual([() => 0, (cards: Cards) => Object.keys(cards).length].map((more) => isGapBeside(due, more)), [false, true]);
+});
+
+test("nor is one with private fields", openBug("redux-null-member-beside-a-date-leaves-a-gap"), () => {
+  class Due {
+    readonly #ms = 5;
+    getTime(): number {
+      return this.#ms;
+    }
+    toJSON(): number {
+      return this.#ms;
+    }
+  }
+  assert.equal(isGapBeside(new Due(), () => 0), false);
 });
 
 test("a replay beside dates is a guess only if it reads one", async () => {

@@ -434,9 +434,9 @@ test("the last replica to leave may list no members", async () => {
   assert.equal(brief(report), "agree");
 });
 
-test("a shared client id is a split of order, though the clashing text is deleted", openBug("deleted-clash-of-a-client-id-is-called-a-drift"), async () => {
-  const report = await verdictOn("deleted clash", (recorder) => {
-    const members = join(recorder, "deleted clash", [7, 7, 9]);
+const deletedClash = (room: string) =>
+  verdictOn(room, (recorder) => {
+    const members = join(recorder, room, [7, 7, 9]);
     const [a, b, c] = members.map(({ doc }) => doc.getText("text")) as [Y.Text, Y.Text, Y.Text];
     c.insert(0, "base");
     settle(members);
@@ -445,5 +445,11 @@ test("a shared client id is a split of order, though the clashing text is delete
     for (const at of [1, 2, 1]) b.delete(at, 1);
     settle(members);
   });
-  assert.equal(brief(report), "split order");
+
+test("a shared client id gets no replica blamed, though the clashing text is deleted", async () => {
+  assert.match(brief(await deletedClash("deleted clash")), /^split (drift|order)$/);
+});
+
+test("it is a split of order", openBug("deleted-clash-of-a-client-id-is-called-a-drift"), async () => {
+  assert.equal(brief(await deletedClash("deleted clash's kind")), "split order");
 });

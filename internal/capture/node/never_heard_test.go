@@ -56,3 +56,28 @@ func TestLoadsThatWaitForTheNodesLeaveNoUnheardRun(t *testing.T) {
 		p.expectBare("after it", "agree")
 	})
 }
+
+// One wait at a server's start would do as well: from then on it is on the roll, and its loads wait for nothing.
+func TestAServerThatWaitsForTheNodesOnceLeavesNoUnheardRun(t *testing.T) {
+	for _, startsInTheCut := range []bool{false, true} {
+		withProduct(t, func(p *product) {
+			snapshot := p.closeRoom(p.hostWith(recorder.Options{Name: "home"}))
+			if startsInTheCut {
+				p.cut("away", "*")
+			}
+			away := p.hostWith(recorder.Options{Name: "away"})
+			greeting := Must(away.Log("servers", "away"))
+			addOne(greeting, 1, 1)
+			Check(greeting.Close())
+			briefly, cancel := context.WithTimeout(p.Context(), 5*time.Second)
+			defer cancel()
+			if Equal(p.T, "its wait fails", away.Flush(briefly) != nil, startsInTheCut); startsInTheCut {
+				return
+			}
+			p.cut("away", "*")
+			p.load(away, "b", snapshot).apply(2, 50)
+			time.Sleep(15 * time.Second)
+			p.expectBare("during the cut", "refused")
+		})
+	}
+}

@@ -58,6 +58,15 @@ func TestAKilledRunIsHeldByNoSilentServerThatHasChangedSessions(t *testing.T) {
 	})
 }
 
+func TestNorByOneThatOnlyItsRowsTellOf(t *testing.T) {
+	withProduct(t, func(p *product) {
+		p.host("home")
+		p.cut("stranger", "*")
+		Must(p.host("stranger").Log("other", "a"))
+		p.killAndOvertake(false)
+	})
+}
+
 func TestOpenBugNorIsOneWhoseOpeningCameOutOfASpool(t *testing.T) {
 	OpenBug(t, "killed-record-costs-its-rooms-the-registry")
 	withProduct(t, func(p *product) {

@@ -47,6 +47,7 @@ type Row struct {
 	Recorder   Recorder
 	Spool      uint64 // its recorder's Seat.File, which outlasts a session
 	Tag, Epoch uint64 // as in the Claim that it will ask for
+	Kin        bool   `cbor:",omitempty"` // as in its recorder's Seat
 }
 
 // RegistryQuery asks for a room's rows. A node itself asks for all, with no room.

@@ -53,7 +53,7 @@ func (b *blame) vote() {
 	for _, found := range open {
 		for side := range 2 {
 			p := party{found, side}
-			if b.mayBeOutvoted(p) && b.outvote(p, opponents) && !b.seconded(p) && b.RoomOutvotes(p.At[side]) {
+			if b.mayBeOutvoted(p) && b.outvote(p, opponents) && !b.seconded(p) && b.RoomOutvotes(p.At[side]) && !b.orderMayExplain(p, opponents(p)) {
 				convicted = append(convicted, p)
 			}
 		}

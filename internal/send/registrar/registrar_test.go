@@ -27,7 +27,7 @@ func TestAClusterReadsNoOtherClustersRows(t *testing.T) {
 	unmarked := rowOf(3, 8)
 	unmarked.ID = unmarked.ID[:len(unmarked.ID)-len(clusterMark(8))]
 	r := &Registrar{registry: &listed{rows: []Row{rowOf(1, 7), rowOf(2, 8), unmarked}}, link: new(uplink.Link), cluster: 7}
-	Equal(t, "its own, and one of v0.6", Must(r.read(t.Context(), "")).Rows, []protocol.Row{{Tag: 1}, {Tag: 3}})
+	Equal(t, "its own, and one of v0.6", Must(r.read(t.Context(), "")).Rows, []protocol.Row{{Tag: 1, Kin: true}, {Tag: 3}})
 }
 
 func TestTheHostIsToldOnceEachTimeThatTheRegistryFails(t *testing.T) {

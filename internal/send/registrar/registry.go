@@ -60,7 +60,7 @@ func decode(row Row) (protocol.Row, error) {
 	}
 	return protocol.Row{
 		Log: protocol.LogID{Room: row.Room, Replica: row.Replica}, Recorder: protocol.Recorder{Session: id.Session, Name: row.Server},
-		Spool: id.Spool, Tag: id.Tag, Epoch: id.Epoch,
+		Spool: id.Spool, Tag: id.Tag, Epoch: id.Epoch, Kin: len(raw) > binary.Size(id), // which came with the cluster's mark
 	}, nil
 }
 

@@ -15,17 +15,21 @@ import (
 // registryName is what people are shown for such an entry.
 const registryName = "the registry"
 
-// RememberRegistry is for a vouch at protocol.RegistryEntryLevel, before Vouch. It gives the request its Scope, Kin and Began.
+// RememberRegistry is for a vouch at protocol.RegistryEntryLevel, before Vouch. It gives the request its Scope, Kin and Began:
+// the last two also before the promise, which this node may hear of only from a peer.
 func (r *Roll) RememberRegistry(prefix cluster.Prefix, request *protocol.VouchRequest) {
-	if request.Registry == 0 {
+	if request.Registry == 0 && request.Age == 0 {
 		return
 	}
 	isStranger := func(id protocol.Session) bool { return id != protocol.Session{} && !id.IsKinOf(request.Session) }
-	request.Scope, request.Kin = protocol.ScopeOf(prefix), !isStranger(request.Replaces) && !slices.ContainsFunc(request.Earlier, isStranger)
+	request.Kin = !isStranger(request.Replaces) && !slices.ContainsFunc(request.Earlier, isStranger)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.sessions[request.Session]
-	request.Began = r.startOf(s, request)
+	if request.Began = r.startOf(s, request); request.Registry == 0 {
+		return
+	}
+	request.Scope = protocol.ScopeOf(prefix)
 	if isNews := s == nil || s.seat.Registry == 0; isNews || r.registryOf(request.Seat) == nil {
 		r.enrolRegistry(reading{request.Registry, prefix})
 	}
