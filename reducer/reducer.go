@@ -39,7 +39,7 @@ type Event struct {
 	// Threw, if it isn't nil, is for Apply to set if the event broke off, as it may have on a replica that then went on.
 	// What it left counts only if the reducer reproduces the event's record. Otherwise the outcome is unknown.
 	Threw *bool `cbor:"-" json:"-"`
-	// Deferred, if it isn't nil, is for Apply to set if it rejects an event that a replica would try again later. No state is rebuilt past it.
+	// Deferred, if it isn't nil, is for Apply to set if it rejects an event that a replica would try again later. No state is worked out past it.
 	Deferred *bool `cbor:"-" json:"-"`
 	// Exact says that the replica's decimals aren't doubles, so none may be rounded.
 	Exact bool `cbor:"-" json:"-"`

@@ -11,6 +11,9 @@
 //   &1x9k2f        An object with such names has been an instance in some value of this log. A lone & is any value.
 //   &@3k1p0z       Such a field has held one that was recorded as a text, a number or a list.
 //   !3             With those: the event listed so many keys, and read no instance.
+//   -              The event had no payload.
+//   ?              One value held both a Date and a text like one.
+//   _              The event threw a TypeError beside a value that is frozen.
 //   =              The inputs held some object twice.
 //   /2.0           The fields that lead to an immutable state's parts had these places among their objects' fields.
 //
@@ -105,25 +108,29 @@ export function undefinedIn(object: Fields): string[] {
   return lost.map((name) => `${hash}+${Buffer.from(name).toString("base64url")}`);
 }
 
-/**
- * A form doesn't say which of several like objects had an undefined field. This reports whether a run ends as wanted with none of
- * them, and with enough mixtures that each of any two is once alone in having it. A run passes its choice to `inForm`.
- */
-export function holdsWhereverUndefined(form: string[], endsAsWanted: (hasField: (nth: number) => boolean) => boolean): boolean {
-  if (!form.some((word) => word.includes("+"))) return true;
-  let places = 0;
-  if (!endsAsWanted((nth) => ((places = Math.max(places, nth + 1)), false))) return false;
-  for (let bit = 0; 2 ** bit < places; bit++) {
+/** Says whether the nth object that may have had an undefined field gets it, and whether ahead of its others. */
+export type HasField = (nth: number) => boolean | "first";
+
+/** Reports whether a run ends as wanted with enough choices among some things that each of any two is once chosen without the other. */
+export function holdsForEachPair(things: number, endsAsWanted: (isChosen: (nth: number) => boolean) => boolean): boolean {
+  for (let bit = 0; 2 ** bit < things; bit++) {
     if (![0, 1].every((side) => endsAsWanted((nth) => (nth >> bit) % 2 === side))) return false;
   }
   return true;
 }
 
+/** A form doesn't say which of several like objects had an undefined field, nor where. A run passes its choice to `inForm`. */
+export function holdsWhereverUndefined(form: string[], endsAsWanted: (hasField: HasField) => boolean): boolean {
+  if (!form.some((word) => word.includes("+"))) return true;
+  let places = 0;
+  return endsAsWanted((nth) => ((places = Math.max(places, nth + 1)), false)) && endsAsWanted(() => "first") && holdsForEachPair(places, endsAsWanted);
+}
+
 /**
- * Gives a copy of a recorded value in a form. It moves fields from where they are, and not from where they would be if sorted.
+ * Gives a copy of a recorded payload and values in a form. It moves fields from where they are, and not from where they would be if sorted.
  * So a debugger that shuffles them, to see whether their order matters, still gets another order each time.
  */
-export function inForm(recorded: unknown[], form: string[], hasField: (nth: number) => boolean = () => true): unknown[] {
+export function inForm(recorded: unknown[], form: string[], hasField: HasField = () => true): unknown[] {
   let places = 0;
   const wordsWith = (sign: string): string[][] => form.filter((word) => word.includes(sign)).map((word) => word.split(sign));
   const parsePlaces = (places: string): number[] => places.split(".").map((place) => parseInt(place, 36));
@@ -137,18 +144,22 @@ export function inForm(recorded: unknown[], form: string[], hasField: (nth: numb
     const { hash, asRecorded, indices } = shapeOf(names);
     const turn = turns.get(hash);
     const moved = turn?.all[turn.taken++ % turn.all.length]?.map((place) => names[indices + place]) ?? [];
+    const added = (lost.get(hash) ?? []).filter((name) => !Object.hasOwn(value, name)).map((name) => ({ name, where: hasField(places++) }));
+    for (const { name, where } of added) if (where === "first") put(object, name, undefined);
     for (const name of [...moved, ...names]) if (name !== undefined) put(object, name, null);
     for (const name of asRecorded) put(object, name, copy((value as Fields)[name]));
-    for (const name of lost.get(hash) ?? []) if (!Object.hasOwn(object, name) && hasField(places++)) put(object, name, undefined);
+    for (const { name, where } of added) if (where) put(object, name, undefined);
     return object;
   };
-  return recorded.map(copy);
+  return recorded.map((value, i) => (i === 0 && value === null && form.includes(noPayloadWord) ? undefined : copy(value)));
 }
 
 export const instancesWord = "@";
 
 /** The field of a key's value or a payload has no name, and a list's elements have that of the list. */
 export const instanceAt = (field: string): string => wordAt(instancesWord, field);
+
+export const [noPayloadWord, mixedDatesWord, frozenWord] = ["-", "?", "_"];
 
 export const [logInstancesWord, twiceWord, trunkWord] = ["&", "=", "/"];
 

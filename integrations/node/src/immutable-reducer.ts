@@ -3,8 +3,9 @@ import { within } from "./bounded.js";
 import { needsClass } from "./classes.js";
 import { Mixture, recordedMixture } from "./dates.js";
 import type { AnyReducer, ImmutableReducer } from "./ending.js";
-import { holdsWhereverUndefined, twiceWord } from "./form.js";
+import { frozenWord, holdsWhereverUndefined, twiceWord } from "./form.js";
 import { ImmutableReplay, type Outcome, type Reading, type Variation } from "./immutable-replay.js";
+import { freezeValues } from "./inputs.js";
 import { Layout, restKey, type Branch } from "./layout.js";
 import { conversionsMark, datesMark, formIn, instancesMark, nullsMark, sharingMark } from "./marks.js";
 import { confirmsNothing, deferral, guess, Rejected, serveLines } from "./reducer.js";
@@ -53,11 +54,12 @@ function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = 
   const reach = mayLackKeys ? unwatched : `,"confined":true`;
   const isDisguised = disguises.some((mark) => build.includes(mark));
   const goesByUndefined = () => !holdsWhereverUndefined(form, (hasField) => replay.endAlike(outcome, inReading({ hasField }).run()));
+  const goesByFreezing = () => form.includes(frozenWord) && !replay.endAlike(outcome, inReading({ spy: freezeValues }).run());
   const others = variations(replay, outcome, build);
   const varies = (again: ImmutableReplay, ways: Variation[]) => ways.some((way) => !replay.endAlike(outcome, again.run(way)));
   const texts = new Mixture(() => false);
   const readsDate = () => build.includes(datesMark) && (varies(inReading({ mixture: texts }), [{}, ...others]) || texts.read.size > 0);
-  if (isDisguised || goesByUndefined() || varies(replay, others) || readsDate()) return asGuess;
+  if (isDisguised || goesByUndefined() || goesByFreezing() || varies(replay, others) || readsDate()) return asGuess;
   if (outcome.thrown?.error instanceof Rejected) return `${member("rejected", outcome.thrown.error.message)},"threw":true${deferral(outcome.thrown.error)}${reach}`;
   return `"after":${after},"beyond":false${outcome.thrown ? `,"threw":true` : ""}${reach}`;
 }

@@ -3,7 +3,7 @@ import type { Mixture } from "./dates.js";
 import { endingOf, type AnyReducer, type Ending } from "./ending.js";
 import { isSameJSON, toJSON } from "./json.js";
 import { allKey, own, put, restKey, wholeKey, type Branch, type Layout, type Part } from "./layout.js";
-import { inForm, trunkWord } from "./form.js";
+import { inForm, trunkWord, type HasField } from "./form.js";
 import type { Inputs } from "./inputs.js";
 import { Twins } from "./sharing.js";
 import { isInherited, watch } from "./watch.js";
@@ -30,10 +30,10 @@ export interface Reading {
   mixture?: Mixture;
   /** These are one object. */
   twins?: Twins;
-  /** Has some values watched. */
+  /** Has some values watched, or frozen. */
   spy?: (inputs: Inputs) => void;
   /** As for `inForm`. */
-  hasField?: (nth: number) => boolean;
+  hasField?: HasField;
 }
 
 /** It is made once, since a stack trace is slow. */

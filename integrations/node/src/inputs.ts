@@ -28,3 +28,7 @@ export function eachValue(inputs: Inputs, visit: (holder: Holder, key: string, f
 export function replace(holder: Holder, key: string, value: unknown): void {
   Object.defineProperty(holder, key, { value, writable: true, enumerable: true, configurable: true });
 }
+
+export function freezeValues(inputs: Inputs): void {
+  eachValue(inputs, (holder, key) => Object.freeze(holder[key]));
+}

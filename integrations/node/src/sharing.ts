@@ -41,6 +41,12 @@ function eachObject(value: unknown, visit: (object: object) => void): void {
   for (const inner of Array.isArray(value) ? (value as unknown[]) : Object.values(value)) eachObject(inner, visit);
 }
 
+export function holdsFrozen(value: unknown): boolean {
+  let found = false;
+  eachObject(value, (object) => (found ||= !Object.isExtensible(object)));
+  return found;
+}
+
 /** The objects that one event has reached, and that other keys hold too, as it found them. */
 export class SharedObjects {
   #found: Map<object, { json: string; others: Iterable<string> }> | undefined;

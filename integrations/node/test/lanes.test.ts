@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ImmutableLog, Log } from "../src/index.js";
 import { first, immutable, keyedBy, keys, type Board, type Move } from "./lanes.js";
+import { odd } from "./oddities.js";
 import { newRoom } from "./rig.js";
 
 /** Has a replica make the moves with each build. */
@@ -48,3 +49,36 @@ for (const style of ["keyed", "immutable"]) {
     assert.match(stderr, /defers it/);
   });
 }
+
+const oddities: [string, string | undefined, unknown, number][] = [
+  ["no payload", undefined, 0, 0],
+  ["a Date beside a text", "pin the newest", [{ at: new Date(1).toJSON() }, { at: new Date(2) }], 3],
+  ["an undefined field that comes first", "fill a field", { a: undefined, b: 1 }, 3],
+  ["a frozen value", "add to a number", Object.freeze({ n: 1 }), 0],
+  ["a list with a named field", "ask for a lock", Object.assign([1], { locked: true }), 3],
+];
+
+for (const [name, payload, v, status] of oddities) {
+  test(`a healthy room doesn't differ for ${name}`, async () => {
+    const [room, state] = [newRoom(name), { v }];
+    try {
+      new Log(room.recorder, { room: name, replica: "a", state: () => state }).apply({ id: "u:1", payload }, odd);
+    } catch (thrown) {
+      assert.ok(Object.isFrozen(v) && thrown instanceof TypeError);
+    }
+    await room.recorder.close();
+    assert.deepEqual([room.run("compare", "--reducer-cmd", "node oddities.js").status, room.errors], [status, []]);
+  });
+}
+
+test("a replica that is behind, and so has deferred an event, is no split", async () => {
+  const room = newRoom("behind");
+  const orders = { east: ["kim create", "lee vote", "max create"], west: ["max create", "lee vote"] };
+  for (const [replica, events] of Object.entries(orders)) {
+    const state = {};
+    const log = new Log(room.recorder, { room: "behind", replica, state: () => state });
+    for (const [origin, payload] of events.map((event) => event.split(" "))) log.apply({ id: `${origin}:1`, payload }, odd);
+  }
+  await room.recorder.close();
+  assert.equal(room.verdict("oddities.js"), "agree");
+});

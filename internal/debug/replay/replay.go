@@ -301,10 +301,10 @@ func (r *Replayer) runKeyed(result Result) (Result, error) {
 		}
 		after[i].Seen = asStored(e, keys, after[i].Seen, e.Changes[i].After)
 	}
-	if said.threw {
-		if counts, err := r.throwCounts(e, before, after, said.beyond); !counts {
-			result.Status, result.After = Unsure, slices.Repeat([]Value{{Status: Unsure, Threw: true, Guessed: said.beyond}}, len(before))
-			result.brokeOff = !said.beyond
+	if isGuess := said.beyond || said.deferred; said.threw { // no replica goes on from a state with an event that it has put off
+		if counts, err := r.throwCounts(e, before, after, isGuess); !counts {
+			result.Status, result.After = Unsure, slices.Repeat([]Value{{Status: Unsure, Threw: true, Guessed: isGuess}}, len(before))
+			result.brokeOff = !isGuess
 			return result, err
 		}
 	}

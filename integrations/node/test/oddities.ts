@@ -1,0 +1,23 @@
+// A reducer with one event for each oddity of a value. Run as a program, it serves that.
+import { fileURLToPath } from "node:url";
+import { Deferred, serveReducer, type Reducer } from "../src/index.js";
+
+export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) => {
+  const value = state.get("v") as never;
+  const does: Record<string, () => unknown> = {
+    count: () => 1,
+    "pin the newest": () => (value as { at: Date }[]).reduce((a, b, i) => (b.at > a.at ? { ...b, i } : a)),
+    "fill a field": () => Object.keys(Object.assign(value, { a: 2 }))[0],
+    "add to a number": () => (value as { n: number }).n++,
+    "ask for a lock": () => (value as { locked?: true }).locked ?? false,
+    create: () => state.get("out") ?? { votes: 0 },
+    vote: () => {
+      const card = state.get("out") as { votes: number } | undefined;
+      if (!card) throw new Deferred("there is no such card yet");
+      return { votes: card.votes + 1 };
+    },
+  };
+  state.set("out", does[payload]?.());
+};
+
+if (process.argv[1] === fileURLToPath(import.meta.url)) await serveReducer(odd);
