@@ -3,11 +3,11 @@ import { fileURLToPath } from "node:url";
 import { Deferred, serveReducer, type Reducer } from "../src/index.js";
 
 export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) => {
-  const value = state.get("v") as never;
+  const value = state.get("v");
   const does: Record<string, () => unknown> = {
     count: () => 1,
     "pin the newest": () => (value as { at: Date }[]).reduce((a, b, i) => (b.at > a.at ? { ...b, i } : a)),
-    "fill a field": () => Object.keys(Object.assign(value, { a: 2 }))[0],
+    "fill a field": () => Object.keys(Object.assign(value as object, { a: 2 }))[0],
     "add to a number": () => (value as { n: number }).n++,
     "ask for a lock": () => (value as { locked?: true }).locked ?? false,
     create: () => state.get("out") ?? { votes: 0 },
