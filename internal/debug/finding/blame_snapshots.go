@@ -40,8 +40,23 @@ func (b *blame) Convicts(found *Finding) (bool, error) {
 	if copied, err := b.mayBeTheCopy(l); copied || err != nil {
 		return false, err
 	}
-	inherited, err := b.MayBeTheSources(l)
+	if inherited, err := b.MayBeTheSources(l); inherited || err != nil {
+		return false, err
+	}
+	inherited, err := b.mayBeARivals(l)
 	return !inherited, err
+}
+
+// mayBeARivals reports whether a load with no `from` may be a faithful copy of another replica that had its events, and had drifted unseen.
+func (b *blame) mayBeARivals(l *Load) (bool, error) {
+	for _, at := range b.RivalsOf(l.Life) {
+		if rival := b.Extent.At(at); rival != nil && rival.Log != l.Life.Log {
+			if may, err := b.mayHaveDriftedAt(l, rival, at.Pos); may || err != nil {
+				return may, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // aPeerDriftedAlike reports whether another replica's own records show the very change that a load does.
@@ -105,16 +120,20 @@ func (b *blame) hasUnnamedTwin(life *lineage.Life) (bool, error) {
 
 // MayBeTheSources reports whether the replica that gave a load its snapshot may have drifted just before, unseen.
 func (b *blame) MayBeTheSources(l *Load) (bool, error) {
-	source := l.Life.Source
-	if source.Log == l.Life.Log {
+	if l.Life.Source.Log == l.Life.Log {
 		return false, nil
 	}
-	if sound, err := b.SourceWentOnSound(l); sound || err != nil {
+	return b.mayHaveDriftedAt(l, l.Life.Source, l.Life.From.Pos)
+}
+
+// mayHaveDriftedAt reports whether a life may have held what a load changed, at some position.
+func (b *blame) mayHaveDriftedAt(l *Load, source *lineage.Life, taken history.Pos) (bool, error) {
+	if sound, err := b.wentOnSound(l, source, taken); sound || err != nil {
 		return false, err
 	}
 	for _, next := range source.Copies {
 		// It may have drifted between two snapshots at one position.
-		if !next.Needed || next.From.Pos <= l.Life.From.Pos {
+		if !next.Needed || next.From.Pos <= taken {
 			continue
 		}
 		named, err := b.NamesSource(next)
@@ -133,7 +152,10 @@ func (b *blame) MayBeTheSources(l *Load) (bool, error) {
 
 // SourceWentOnSound reports whether a source's own records, from the snapshot on, show that it didn't hold what a load changed.
 func (b *blame) SourceWentOnSound(l *Load) (bool, error) {
-	source, taken := l.Life.Source, l.Life.From.Pos
+	return b.wentOnSound(l, l.Life.Source, l.Life.From.Pos)
+}
+
+func (b *blame) wentOnSound(l *Load, source *lineage.Life, taken history.Pos) (bool, error) {
 	at, err := source.Log.ProgressAt(taken)
 	if err != nil {
 		return false, err

@@ -74,15 +74,16 @@ func (g *Gate) noLateLogGaveTheHole(found *finding.Finding) (*ruling.Doubt, erro
 	return nil, nil
 }
 
-// noOtherOpenedWithTheHole is the premise of a skip that a snapshot of unknown source shows. If another log opens with that hole too,
+// noOtherOpenedWithTheHole is the premise of a skip that a snapshot of unknown source may hold. If another log opens with that hole too,
 // at that cut or a later one, its replica may have made the snapshot before its log began.
 func (g *Gate) noOtherOpenedWithTheHole(found *finding.Finding) (*ruling.Doubt, error) {
 	life := g.Extent.At(found.Shown())
-	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() || life.Source != nil || !life.Restored() {
+	if found.Kind != judge.Skip || life == nil || !life.Root().Restored() {
 		return nil, nil
 	}
+	life = life.Root()
 	loaded, err := life.First()
-	if err != nil {
+	if err != nil || life.Begins != found.Shown() && !g.mayFollowTheSkip(loaded.Cut, found) {
 		return nil, err
 	}
 	for _, other := range g.Extent.Lives {
@@ -99,6 +100,17 @@ func (g *Gate) noOtherOpenedWithTheHole(found *finding.Finding) (*ruling.Doubt, 
 		}
 	}
 	return nil, nil
+}
+
+// mayFollowTheSkip reports whether a cut has events that a skip's witness applied only after the skipped one.
+// A cut names no parents, so it may then have the hole, and only a later record show that.
+func (g *Gate) mayFollowTheSkip(cut *history.Cut, skip *finding.Finding) bool {
+	held := skip.At[1-skip.Side]
+	if g.Extent.At(held) == nil {
+		return false
+	}
+	had, err := g.Extent.CutAt(held.Replica, held.Pos)
+	return err != nil || !had.Contains(cut) // nothing unread convicts
 }
 
 // seemsToSkip reports whether a late log's lineage has gone past an event, and no record or cut says that it had it.
