@@ -364,6 +364,11 @@ func (x *Extent) noteMissingUnder(life *lineage.Life) error {
 		return nil //nolint:nilerr // a source that was never captured isn't missing
 	}
 	if at.Pos > l.End {
+		if l.Tail == source.Sealed && !x.Bounds.Since.IsZero() { // what led to a snapshot lies before its load
+			if before, err := x.Bounds.Precedes(life.Begins); before || err != nil {
+				return err
+			}
+		}
 		x.await(l, at.Pos, source.Gap)
 	}
 	for _, m := range l.Lacks(at.Pos, at.Pos) {

@@ -215,7 +215,9 @@ func TestASpoiledRestoreAndItsCopyWithNoFromNameNeither(t *testing.T) {
 		c := p.cast("c")
 		run(1, "k+1", a, b, c)
 		first, second := p.actors[spoiler], p.actors[1-spoiler]
-		first.restores(first, "k=9", "state", false)
+		if first.restores(first, "k=9", "state", false); named {
+			second.log("check", "state") // or the first may have copied its drift
+		}
 		second.restores(first, "", "state", named)
 		run(3, "k+1", a, b, c)
 		return p
@@ -227,6 +229,26 @@ func TestASpoiledRestoreAndItsCopyWithNoFromNameNeither(t *testing.T) {
 		p = past(spoiler, true)
 		p.wantEverywhere(t, "drift on "+name+" [k] between [1 2]", p.actors[0], p.actors[2])
 	}
+}
+
+// Replica a restarts wrongly, or loads the state of b, which has drifted.
+func TestARestartWithNoFromMayBeAResyncFromAnIdlePeer(t *testing.T) {
+	past := func(peerDrifts, goesOn bool) *play {
+		p, a, b := newPlay()
+		if run(2, "k+1", a, b); peerDrifts {
+			b.secretly("k=9")
+			a.restores(b, "", "state", false)
+		} else {
+			a.restores(a, "k=9", "state", false)
+		}
+		if goesOn {
+			run(1, "k+1", a, b)
+		}
+		return p
+	}
+	Equal(t, "the records", past(true, false).logged(), past(false, false).logged())
+	past(true, false).want(t, "drift [k] between [2 3]")
+	past(false, true).want(t, "drift on a [k] between [2 3]")
 }
 
 func TestAGuessedSourceLendsADriftNoKeyOnWhichTheReplicasDiffered(t *testing.T) {

@@ -192,6 +192,7 @@ func TestABadLoadThatNoPositionFollowsOnMayBeAnUnheardRun(t *testing.T) {
 		p, a, b := newPlay()
 		run(3, "n+1", a, b)
 		b.restores(b, "n+1", "state", named)
+		a.log("check", "state") // or b may have copied its drift
 		Equal(t, "with positions by number", p.readings(t), "drift on b [n] between [3 4] []")
 		report := Must(verdict.Bisect(t.Context(), resumed{p.capture()}, verdict.Query{Room: room, Reducer: p.reducer()}))
 		Equal(t, "the readings", fmt.Sprint(report.Culprit.Readings), want)

@@ -1,8 +1,10 @@
 package verdict_test
 
 import (
+	"fmt"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -39,5 +41,55 @@ func TestANamedPairDoesNotAgreeOverASourceThatIsLost(t *testing.T) {
 		}
 		answer := ask(t, src, verdict.Query{Reducer: p.reducer(), Replicas: []string{"a", "b"}})
 		t.Run(lost, func(t *testing.T) { Equal(t, "the answer", gist(answer), want) })
+	}
+}
+
+// b's run is sealed short of a snapshot that d loads. That has a's very state, but its provenance says that b made it.
+func TestASnapshotFromBehindASealIsNoPeersCopy(t *testing.T) {
+	for _, goesOn := range []bool{false, true} {
+		for named, want := range map[bool]string{true: "gap", false: "agree"} {
+			p, a, b := newPlay()
+			openEmpty(a, b)
+			run(1, "n+1", a, b)
+			run(1, "n+1", a)
+			d := p.cast("d")
+			restore := d.loads(*a, len(a.records))
+			if delete(restore, "from"); named {
+				restore["from"] = object{"replica": "b", "run": "7", "number": 4}
+			}
+			run(1, "n+1", a, d)
+			var src source.Source
+			if goesOn {
+				b.loads(*a, len(a.records))
+				src = sealedAfter{p.capture(), []history.Pos{2}}
+			} else {
+				ended := p.capture()
+				ended.SetTail(room, "b", source.Sealed)
+				src = ended
+			}
+			for _, q := range []verdict.Query{p.page(a, d), {Reducer: p.reducer(), Replicas: []string{"a", "d"}}} {
+				Equal(t, fmt.Sprint(goesOn, q.States), gist(ask(t, src, q)), want)
+			}
+		}
+	}
+}
+
+func TestASincePastASnapshotFromBehindASealIsAnswered(t *testing.T) {
+	for loads, want := range map[string]string{"n+0": "agree", "n+5": "earlier"} {
+		p, a, b := newPlay()
+		openEmpty(a, b)
+		run(1, "n+1", a, b)
+		run(1, "n+1", a)
+		d := p.cast("d")
+		maker := a.frozen()
+		maker.secretly(loads)
+		d.loads(maker, 3)["from"] = object{"replica": "b", "pos": 3}
+		run(20, "n+1", a, d)
+		src := p.capture()
+		src.SetTail(room, "b", source.Sealed)
+		for since, want := range map[string]string{"d:1": "gap", "d:10": want} {
+			q := verdict.Query{Reducer: p.reducer(), Since: at(since), Replicas: []string{"a", "d"}}
+			Equal(t, loads+" since "+since, gist(ask(t, src, q)), want)
+		}
 	}
 }
