@@ -414,6 +414,32 @@ func TestARebuildHoldsItsPayloadsAgainstTheOtherLogs(t *testing.T) {
 	}
 }
 
+// guessing only guesses at one event, as a reducer does that goes by the order of members.
+type guessing struct {
+	kv.Reducer
+	id history.ID
+}
+
+func (g guessing) Apply(e reducer.Event, keys []history.Change) error {
+	err := g.Reducer.Apply(e, keys)
+	if e.ID == g.id && e.Threw != nil {
+		*e.Beyond, *e.Threw = true, true
+	}
+	return err
+}
+
+func TestARebuildLetsNoGuessConfirmARecordOfAMendedKey(t *testing.T) {
+	for name, c := range map[string]struct {
+		first int
+		want  string
+	}{"sound": {1, `"count":3`}, "wrong, and then right again": {0, "only guesses"}} {
+		room := roomOf(counted("b", states("restore", 0, 0, ""), adds("u:1", 0, c.first), adds("u:2", c.first, 2), adds("u:3", 2, 3)))
+		if got := rebuilt(t, room, "b", guessing{id: history.ID{Origin: "u", Seq: 3}}); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
 // lagging is a room whose replica a is live, and saves the rest of its records only when it is asked to.
 type lagging struct {
 	*memory.Source

@@ -22,11 +22,14 @@ type keyed struct {
 	values   replay.Known // copies, so that they hold on to no page of the log
 	// foreseen has replays from records' own values, which were made in a batch.
 	foreseen map[*timeline.Entry]replay.Result
+	// mended has the keys that have been otherwise than recorded, and those written from them. Where such a value
+	// equals a record's again, what the canonical form leaves out may still be the damaged replica's.
+	mended map[string]bool
 }
 
 // startKeyed finds the state at a path's start: from the records before it, or else from those after.
 func startKeyed(p *path, r *replay.Replayer) (*keyed, error) {
-	k := &keyed{replayer: r, values: replay.Known{}, foreseen: map[*timeline.Entry]replay.Result{}}
+	k := &keyed{replayer: r, values: replay.Known{}, foreseen: map[*timeline.Entry]replay.Result{}, mended: map[string]bool{}}
 	held, err := inspect.StateAt(p.forest, p.start, r)
 	unknown := err
 	if inspect.IsRefusal(unknown) {
@@ -156,12 +159,23 @@ func (k *keyed) apply(e *timeline.Entry) (replay.Result, error) {
 	if err != nil {
 		return result, err
 	}
+	spreads := k.usesMended(result)
 	for i, c := range result.Record.Changes {
-		if after := result.After[i].Seen; !bytes.Equal(k.values[c.Key], after) {
+		held, after, recorded := k.values[c.Key], result.After[i].Seen, e.Change(c.Key)
+		changes := !bytes.Equal(held, after)
+		departs := recorded == nil && changes || recorded != nil && (!bytes.Equal(recorded.Before, held) || !bytes.Equal(recorded.After, after))
+		if (departs || spreads && changes) && !k.mended[c.Key] {
+			k.mended[strings.Clone(c.Key)] = true
+		}
+		if changes {
 			k.set(c.Key, after)
 		}
 	}
 	return result, nil
+}
+
+func (k *keyed) usesMended(result replay.Result) bool {
+	return len(k.mended) > 0 && slices.ContainsFunc(result.Record.Changes, func(c history.Change) bool { return k.mended[c.Key] })
 }
 
 // outcomeOf replays an event with all the keys that it needs in this state. It fails unless that is sure.
@@ -188,6 +202,8 @@ func (k *keyed) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)
 	} else if err == nil && result.Deferred() {
 		err = fmt.Errorf("%w: the reducer defers it, and no record says when it would have come again", ErrUnknown)
+	} else if err == nil && result.Status == replay.Sure && result.IsGuess() && k.usesMended(result) {
+		err = fmt.Errorf("%w: the reducer only guesses, as by the order of members, and an earlier event on those keys has come out otherwise than recorded", ErrUnknown)
 	}
 	return result, cmp.Or(err, requireSure(result.Status))
 }

@@ -35,9 +35,12 @@ func (x Result) Asks() bool { return x.Lacked() || !x.settled && x.said.unwatche
 
 // Lacked is Asks, unless the reducer only can't tell.
 func (x Result) Lacked() bool {
-	isGuess := x.said.beyond && x.said.threw // which says nothing of other keys, unless it names them
-	return !x.settled && (len(x.said.others) > 0 || !isGuess && (x.said.beyond || x.said.reached))
+	// A guess says nothing of other keys, unless it names them.
+	return !x.settled && (len(x.said.others) > 0 || !x.IsGuess() && (x.said.beyond || x.said.reached))
 }
+
+// IsGuess reports whether the outcome goes by more than the values, such as the order of their members. It can only confirm its own record.
+func (x Result) IsGuess() bool { return x.said.beyond && x.said.threw }
 
 // Deferred reports whether a replica would have put the event off, and so wouldn't hold it yet.
 func (x Result) Deferred() bool { return x.said.deferred }
