@@ -390,9 +390,15 @@ func TestBounds(t *testing.T) {
 			diff r a b => 1 "count":11
 			diff r a c => 1 "count":11`},
 		"a restore from a lost tail, before --since": {"a: x1-30 \n b: x1-4 x5-6~ sealed \n c: from=b:6 x7-30", `
-			bisect r a c --since a:25 => 3 b lacks positions 5-6
+			bisect r a c => 3 b lacks positions 5-6
+			bisect r a c --since a:6 => 3 b lacks positions 5-6
+			bisect r a c --since a:25 => 0
 			export r --since a:25 => 0
-			bisect r a c => 3 b lacks positions 5-6`},
+			bisect r a c => 0`},
+		"a spoilt one": {"a: x1-30 \n b: x1-4 x5!~ x6~ sealed \n c: from=b:6 x7-30", `
+			bisect r a c --since a:25 => 3 earlier
+			export r --since a:25 => 0
+			bisect r a c => 3 earlier`},
 		"a late parent": {"a: x1-4 \n b: x1 x3 x2 x4", `
 			bisect r --until b:2 => 0
 			diff r a b --at b:2 => 0 no key differs

@@ -10,4 +10,4 @@
 
 **Test.** `TestARebuildLetsNoGuessConfirmARecordOfAMendedKey` in `internal/cli`, which failed without the fix. The script passes.
 
-**Cost.** A room is refused if any guessed event follows a mend of its keys, even where the order came out alike.
+**Cost.** A room is refused if any guessed event follows a mend of its keys, even where the order came out alike, as in the script's control.

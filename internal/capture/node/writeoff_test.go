@@ -137,6 +137,7 @@ func TestASealLeavesATraceOfTheRunsThatNoNodeHeard(t *testing.T) {
 				a, b, c := Must(home.Log("r", "a")), Must(home.Log("r", "b")), Must(home.Log("r", "c"))
 				for _, log := range []*recorder.Log{a, b, c} {
 					addOne(log, 1, 1)
+					Check(log.Check(counterAt(1, 1))) // or b may have copied a peer's drift
 				}
 				Check(b.Close())
 				time.Sleep(5 * time.Second)

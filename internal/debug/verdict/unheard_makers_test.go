@@ -75,7 +75,7 @@ func TestASnapshotFromBehindASealIsNoPeersCopy(t *testing.T) {
 }
 
 func TestASincePastASnapshotFromBehindASealIsAnswered(t *testing.T) {
-	for loads, want := range map[string]string{"n+0": "agree", "n+5": "earlier"} {
+	for loads, want := range map[string]string{"n+0": "agree", "n+5": "earlier", "cold+5": "earlier"} {
 		p, a, b := newPlay()
 		openEmpty(a, b)
 		run(1, "n+1", a, b)
