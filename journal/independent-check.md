@@ -532,3 +532,7 @@ The load was as above, on three cores of a machine with a load average near 100.
 - Nodes of four cores, payloads of the default size, retention, and runs longer than 13 minutes.
 - A history larger than the nodes' memory. These refills were served from the peers' page caches.
 - A node left dead under load for more than 30 s, and a rollback of a whole machine.
+
+## After the fixes for restarts and additions in an overload
+
+`overload` and `power` ran once each on the code of 9d070e3f, with the same loads and seeds as their last runs above, two cores for the nodes and two for the rest. The judge found no broken promise in either. `overload` shed 32% at most, and its longest refusal took 14 s. `power` read 4.5 million of its load's records back.

@@ -6,7 +6,7 @@
 
 **Cause.** A run's basis for short records was cleared only by its next record or its end.
 
-**Fix.** A recorder's bases share a `pack.Budget` of an eighth of the spool's limit. Past it, those that grew longest ago are freed.
+**Fix.** A recorder's bases share a `pack.Budget` of an eighth of the spool's limit. Past it, those that grew longest ago are freed. The script's `record` now holds 80 MB, and held 367.
 
 **Cost.** A freed log sends each key's value once more. Each run takes an uncontended lock, and a shared one when its table grows by a kilobyte.
 
