@@ -104,3 +104,8 @@ The machine was very busy, so times say little.
 - A healthy whole-state room was `undecided` after expiry and resyncs with no state. A refusal advises a `--since` past the next snapshot where there is none.
 - A Node reducer's process had answered, and still ran 20 s after its input ended, so `bisect` exited 2. That was once in seven runs of `immutable.test`.
 - The fault simulation asks outside `source.ForQuestion`, so its schedules miss a question's reads ahead. Three families passed with that patched in.
+
+## From the work on overloads
+
+- In one run of `faultcheck`'s `deploys`, beside a dead node, seven questions were refused within 6 s for two silent recorders, just as the load closed its servers. By reading, a recorder that stops without closing its logs, as `record` does, vouches no more until it has left the roll.
+- For a minute after nodes were added in an overload, each turned down about a tenth of its short records as unfounded.
