@@ -146,3 +146,16 @@ func TestAHandOffAndACrashLeaveNoCopyThatCannotBeRead(t *testing.T) {
 		})
 	}
 }
+
+func TestAnImportThatBringsNothingHoldsNoRoomOnAnIdleStore(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		peer, s, a := openShort(t, vfs.NewMem()), openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 11)
+		peer.shelve(a, 1, 11, 11)
+		Check(s.Import(peer.asStored(1, 11, "a")))
+		Check(s.Close())
+		s = openShort(t, fs)
+		Check(s.Import(peer.asStored(1, 11, "a")))
+		Equal(t, "dropped", Must(s.Drop("r", false, func(Room) bool { return true })), true)
+	})
+}
