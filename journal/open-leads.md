@@ -102,7 +102,6 @@ The machine was very busy, so times say little.
 - With tiny strides between marks, two rooms in 5,600 questions had `healed: null` when swept, and true or false with `--exhaustive`. With no `from`, `splits` sometimes says `healed: true` where `bisect` says `null`, and some listed drifts later lose their keys.
 - With a payload split of three against two, neither side can be rebuilt.
 - A healthy whole-state room was `undecided` after expiry and resyncs with no state. A refusal advises a `--since` past the next snapshot where there is none.
-- A Node reducer's process had answered, and still ran 20 s after its input ended, so `bisect` exited 2. That was once in seven runs of `immutable.test`.
 - The fault simulation asks outside `source.ForQuestion`, so its schedules miss a question's reads ahead. Three families passed with that patched in.
 
 ## From the work on overloads

@@ -174,7 +174,7 @@ func (c *child) endInput() {
 	c.stdin.Close()
 }
 
-// finish ends the input, and checks that the command exits cleanly with no more to say.
+// finish ends the input, and checks that the command has no more to say, and doesn't fail as it exits.
 func (c *child) finish() error {
 	if !c.asked {
 		_ = c.wait(0) // a spare has told us nothing, so how it ends doesn't matter
@@ -186,7 +186,8 @@ func (c *child) finish() error {
 	case err == nil:
 		return c.abort(private.Hide("it wrote more lines than it was asked for", fmt.Errorf("%.200q", extra)))
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return c.abort(fmt.Errorf("it was still running %v after its input ended", c.timeout))
+		_ = c.wait(0) // its answers stand, and a runtime may hang on its way out
+		return nil
 	case !errors.Is(err, io.EOF):
 		return c.abort(err)
 	}

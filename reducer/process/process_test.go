@@ -317,3 +317,15 @@ func TestACleanExitIsNoFailureThoughStandardErrorStaysOpen(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACommandThatHasAnsweredAndNeverExitsIsNoFailure(t *testing.T) {
+	t.Parallel()
+	r := New(t.Context(), Options{Timeout: time.Minute, Command: answering(`{"after":{}}`) + "; sleep 600"})
+	expect.Check(applyAll(r, 1, "")[0].Err)
+	for _, c := range r.idle {
+		c.timeout = 100 * time.Millisecond
+	}
+	if err := r.Close(); err != nil {
+		t.Error(err)
+	}
+}
