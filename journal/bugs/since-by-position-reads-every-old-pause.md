@@ -8,6 +8,8 @@
 
 **Fix.** The head already dates the next run's opening by the nodes' clocks. A pause before a run that opened before the range is passed over unread.
 
-**Test.** `TestASinceByPositionReadsNoOldPause` in `internal/debug/verdict`, which failed without the fix. The export now takes 0.9 s.
+The search also tried eight shorter ends, with a pass for each, for a range that was refused at its very start. It now tries none.
 
-**Cost and what is left.** None. A lead still takes up to eight passes for each range that it tries. In exports of old rooms that no sweeper had covered, a refusal took 3 to 33 s, as [any unswept room](an-unswept-room-takes-a-full-scan.md) with many moves does.
+**Test.** `TestASinceByPositionReadsNoOldPause` and `TestALeadSeeksNoEndForARangeWhoseStartIsRefused` in `internal/debug/verdict`, which failed without their fixes. The export now takes 0.9 s.
+
+**Cost and what is left.** None. A lead still takes a pass or more for each range that it tries. In exports of old rooms that no sweeper had covered, a refusal took 3 to 33 s, as [any unswept room](an-unswept-room-takes-a-full-scan.md) with many moves does.

@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -55,5 +56,25 @@ func TestASinceByPositionReadsNoOldPause(t *testing.T) {
 	}
 	if few, many := read(30), read(120); 2*many > 3*few {
 		t.Errorf("four times the restarts took %d bytes, up from %d", many, few)
+	}
+}
+
+// After its gap, b loads an old snapshot of a run that no node knows. No end makes a range from there an answer.
+func TestALeadSeeksNoEndForARangeWhoseStartIsRefused(t *testing.T) {
+	w := newWorld("a: p:1 x+1\nb: p:1 x+1").count(2, 20, only(0))
+	w.play("b", "p:21 x+1 lost in capture")
+	w.play("b", "copy a:1 in-run x")
+	for n := 2; n <= 20; n++ {
+		w.play("b", fmt.Sprintf("p:%d %c+1", n, 'k'+n%5))
+	}
+	passes := 0
+	q := verdict.Query{Until: at("b:41"), Progress: func(done, _ int64) {
+		if done == 0 {
+			passes++
+		}
+	}}
+	Equal(t, "the answer", answer(ask(t, resumed{w.Source}, q)), "gap b:21-21")
+	if passes > 4 {
+		t.Errorf("it took %d passes", passes)
 	}
 }
