@@ -107,7 +107,7 @@ Each run took seeds that nothing had been tuned on, of the eight `after_` scenar
 
 The rules cost no answers: in 17,379 rooms from seed 210000001 the misses went from 126 to 120.
 
-The last two share a premise: that a restore with no `from` isn't a faithful copy of another replica's unseen fault. That was doubted only where the link led to another log, or the restore itself showed the fault. Doubting it everywhere added no miss in 560 rooms with bad loads, or in 448 with skips. Three tests had named a loader beside a peer that recorded nothing more, and now give that peer a check. `TestARestartWithNoFromMayBeAResyncFromAnIdlePeer` has the twins.
+The last two share a premise: that a restore with no `from` isn't a faithful copy of another replica's unseen fault. That was doubted only where the link led to another log, or the restore itself showed the fault. Doubting it everywhere added no miss in 560 rooms with bad loads, or in 448 with skips. Five rooms of other tests had named a loader beside a peer that recorded nothing more, and now give that peer a check. `TestARestartWithNoFromMayBeAResyncFromAnIdlePeer` has the twins.
 
 Before those two, 16,100 rooms from seed 250000001 had three failures, so there is no sign that the rate has fallen. Two are below. In the third a landing's audit failed on where a healed incident was last apart, and its seed wasn't kept.
 

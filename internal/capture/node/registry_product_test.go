@@ -213,6 +213,7 @@ var twinPasts = map[string]struct {
 		p.cutOnceSettled()
 		a.apply(2, 0)
 		b.apply(2, 0)
+		a.snapshot() // or b may have copied its drift
 		b.unload()
 		hidden(func() { s := p.load(away, "b", firstStored); s.apply(2, 50); s.unload() })
 		p.load(home, "b", stored{events: 2, count: 52})
