@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
 )
@@ -25,5 +29,27 @@ func TestACensusTakesNoVouchFromBeforeItBegan(t *testing.T) {
 		Check(err)
 		Equal(p.T, "the tail in a census", Must(census.FreshHead(p.soon(), "r", nil)).Logs[0].Tail, source.Silent)
 		Equal(p.T, "the tail without one", Must(p.reader.FreshHead(p.soon(), "r", nil)).Logs[0].Tail, source.Silent)
+	})
+}
+
+func TestACensusWithAnOldFileGoesByTheNewestMap(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.change(func(m *cluster.Map) { Check(membership.SetState("n4", cluster.Leaving)(m)) })
+		r.awaitWhole()
+		r.change(func(m *cluster.Map) {
+			m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool { return n.Name == "n4" })
+		})
+		r.kill("n4")
+		r.awaitWhole()
+		r.kill("n3")
+		_, _, err := r.client(r.admin).TakeCensus(r.soon(), "", time.Now())
+		Equal(t, "its failure", err, nil)
+		_, whole := (&client.KeepsakeReader{Client: r.client(r.admin)}).All(r.soon())
+		Equal(t, "all kept incidents are listed", whole, true)
+		for _, room := range []string{"r", "s", "t", "u"} {
+			_, whole = r.client(r.admin).Keepsakes(r.soon(), room)
+			Equal(t, "and those of "+room, whole, true)
+		}
 	})
 }

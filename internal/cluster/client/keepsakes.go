@@ -71,6 +71,9 @@ func (c *Client) Keepsakes(ctx context.Context, room string) (_ []protocol.Keeps
 			break
 		}
 	}
+	if ctx.Err() == nil && c.Map().Version != m.Version {
+		return c.Keepsakes(ctx, room)
+	}
 	return c.newestOf(copies), !m.MaySave(unheard)
 }
 
@@ -181,6 +184,9 @@ func (c *Client) findEditions(ctx context.Context) (holders map[edition][]string
 		if !m.MaySave(unheard) {
 			break
 		}
+	}
+	if ctx.Err() == nil && c.Map().Version != m.Version {
+		return c.findEditions(ctx)
 	}
 	return holders, !m.MaySave(unheard)
 }
