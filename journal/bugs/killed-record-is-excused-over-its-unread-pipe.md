@@ -8,10 +8,10 @@
 
 **Cause.** A killed `record`'s spool counted as complete, unless [it had waited for room](record-stopped-on-a-full-spool-drops-a-run-untold.md) or had the Node package's tally.
 
-**Fix.** Five times a second `record` notes in shared memory when it last read its pipe, or found it empty. Linux notes when a segment's last process let go of it. If that was a second or more later, sending the spool doesn't answer for its recorder. The first look into the segment settles that, since it overwrites the system's note.
+**Fix.** Five times a second `record` notes in shared memory when it last read its pipe, or found it empty. Linux notes when a segment's last process let go of it. If that was a second or more later, sending the spool doesn't answer for its recorder. The first look into the segment settles that, since it overwrites the system's note. The first fix stopped noting at SIGTERM, so a tester's hung `record` that got that before its kill was still excused. It now notes until it exits, and a stop that finds its reader hung leaves the spool partial too.
 
 **Why the rest is open.** What a pipe held at the kill is gone, so a `record` that dies at once leaves the same facts whether or not a run waited there. Taking each such spool for partial would need a seal after every kill, also where the writer sends all that wasn't acknowledged again, which the manual and `faultcheck` both expect to be answered. Such a writer is safe, and so is the Node package, by its tally.
 
 **Cost.** A `record` that is killed after a hang stays silent until it is sealed, even if nothing waited. The segment's label gains eight bytes, which earlier releases ignore.
 
-**Tests.** `TestASpoolWhoseOwnerHungBeforeItWasKilledAnswersForNobody` in `internal/send/feed`, and `TestASpoolIsPartialIfItsOwnerDiedLongAfterItsLastRead` in `internal/send/spool`. `TestOpenBugASpoolWhoseOwnerWasKilledOverAnUnreadLineAnswersForNobody` is expected to fail.
+**Tests.** `TestASpoolWhoseOwnerHungBeforeItWasKilledAnswersForNobody` and `TestARecordThatIsStoppedWhileItsReaderHangsLeavesItsSpoolPartial` in `internal/send/feed`, and `TestASpoolIsPartialIfItsOwnerDiedLongAfterItsLastRead` in `internal/send/spool`. `TestOpenBugASpoolWhoseOwnerWasKilledOverAnUnreadLineAnswersForNobody` is expected to fail.

@@ -161,12 +161,10 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 		return cmp.Or(err, context.Cause(refused), reading.Err())
 	}
 	defer f.held.discard()
-	stopShowing := func() {}
 	if f.live {
-		stopShowing = in.showReading()
+		defer in.showReading()()
 	}
-	err = untilStopped(f.run)
-	if stopShowing(); err == nil {
+	if err = untilStopped(f.run); err == nil {
 		hook.NoteInputRead(f.rec)
 	}
 	if f.parted.Load() {
@@ -192,7 +190,7 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 	if f.live {
 		err = cmp.Or(err, f.endLive(saving))
 	}
-	if f.host != nil && !f.parted.Load() && (!f.ended.Load() || in.tally.Short()) || hook.HoldsUpInput(f.rec) {
+	if f.host != nil && !f.parted.Load() && (!f.ended.Load() || in.tally.Short()) || hook.HoldsUpInput(f.rec) || in.hasStalled() {
 		hook.Bereave(f.rec)
 	}
 	f.stopping.Store(true)

@@ -45,15 +45,16 @@ type input struct {
 	alone   bool               // that wasn't the rest of a large write
 	marked  bool               // that ended in its only empty line
 
-	mu      sync.Mutex
-	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
-	done    uint64    // the lines that were dealt with when it last waited
-	begun   uint64    // those, and the one that had begun then
-	emptied time.Time // when it last began to wait
-	filled  time.Time // when it last came back from a large read
-	fed     time.Time // when it last had something to read
-	blocked bool      // it last found the pipe full, or whole pages in it
-	prompt  bool      // its writer has shown that it flushes
+	mu       sync.Mutex
+	waiting  bool      // for the file, having dealt with every whole line, and taken nothing more
+	done     uint64    // the lines that were dealt with when it last waited
+	begun    uint64    // those, and the one that had begun then
+	emptied  time.Time // when it last began to wait
+	filled   time.Time // when it last came back from a large read
+	fed      time.Time // when it last had something to read
+	attended time.Time // see lastRead
+	blocked  bool      // it last found the pipe full, or whole pages in it
+	prompt   bool      // its writer has shown that it flushes
 }
 
 func newInput(source io.Reader) *input {
@@ -97,6 +98,9 @@ func (in *input) Read(b []byte) (_ int, err error) {
 	}
 	in.mu.Lock()
 	in.blocked = found >= fullPipe || found%largeRead == 0
+	if errors.Is(err, io.EOF) {
+		in.attended = time.Time{}
+	}
 	in.mu.Unlock()
 	in.alone = time.Since(in.filled) >= refillTime
 	in.marked = in.size >= 2 && bytes.Index(b[:in.size], []byte("\n\n")) == in.size-2
@@ -109,24 +113,36 @@ func (in *input) showReading() (stop func()) {
 	if in.tally != nil || !in.is(fs.ModeNamedPipe, fs.ModeSocket) {
 		return func() {}
 	}
+	in.attended = time.Now()
+	hook.SetLastRead(in.rec, in.attended)
 	ctx, cancel := context.WithCancel(context.Background())
-	last := time.Now()
-	hook.SetLastRead(in.rec, last)
 	var showing sync.WaitGroup
 	showing.Go(func() {
-		defer hook.SetLastRead(in.rec, time.Time{})
 		for wait.For(ctx, period) == nil {
-			in.mu.Lock()
-			if now := time.Now(); in.waiting && !in.readable(0) {
-				last = now
-			} else if in.fed.After(last) {
-				last = in.fed
-			}
-			in.mu.Unlock()
-			hook.SetLastRead(in.rec, last)
+			hook.SetLastRead(in.rec, in.lastRead())
 		}
 	})
 	return func() { cancel(); showing.Wait() }
+}
+
+// lastRead returns when the pipe was last read or found empty, or the zero Time if it has ended or isn't shown.
+func (in *input) lastRead() time.Time {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	switch now := time.Now(); {
+	case in.attended.IsZero():
+	case in.waiting && !in.readable(0):
+		in.attended = now
+	case in.fed.After(in.attended):
+		in.attended = in.fed
+	}
+	return in.attended
+}
+
+// hasStalled reports whether a whole run may be waiting in such a pipe.
+func (in *input) hasStalled() bool {
+	last := in.lastRead()
+	return !last.IsZero() && time.Since(last) >= spool.LongestStall
 }
 
 // readable reports false only if a read would wait. An input that has ended is readable.

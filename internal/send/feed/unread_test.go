@@ -78,3 +78,22 @@ func TestARunThatBeginsWhileRecordStopsLeavesItsSpoolPartial(t *testing.T) {
 		Check(orphan.Close())
 	}
 }
+
+func TestARecordThatIsStoppedWhileItsReaderHangsLeavesItsSpoolPartial(t *testing.T) {
+	reading, writing, err := os.Pipe()
+	Check(err)
+	ctx, stop := context.WithCancelCause(t.Context())
+	dir, released := t.TempDir(), make(chan struct{})
+	hang := func(error) {
+		time.Sleep(spool.LongestStall + 100*time.Millisecond)
+		stop(ErrDestinationFailed)
+		<-released
+	}
+	Must(io.WriteString(writing, likes(1, 1)+"a bad line\n"))
+	w := Writer{Lines: reading, Replies: io.Discard, OnError: hang, OnWarning: func(error) {}, OnNote: func(string) {}}
+	_ = Run(ctx, uplink.Single("cluster", outOfReach{}), recorder.Options{Spool: dir, WaitWhenFull: true}, w) // it is interrupted
+	close(released)
+	orphan := Must(spool.Adopt(dir, "cluster"))[0]
+	Equal(t, "whether it may lack a run", orphan.Partial(), true)
+	Check(errors.Join(orphan.Close(), writing.Close()))
+}

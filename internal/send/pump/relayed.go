@@ -37,8 +37,14 @@ func (r *Recorder) holdUpInput() {
 // NoteInputRead says that no line waits any more.
 func (r *Recorder) NoteInputRead() { r.spool.SetBehind(false) }
 
-// SetLastRead is spool.Spool's. It must not be called once the recorder is stopping.
-func (r *Recorder) SetLastRead(at time.Time) { r.spool.SetLastRead(at) }
+// SetLastRead is spool.Spool's. It may be called while the recorder stops.
+func (r *Recorder) SetLastRead(at time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.isReleased {
+		r.spool.SetLastRead(at)
+	}
+}
 
 // HoldsUpInput reports whether some may, since a wait for room.
 func (r *Recorder) HoldsUpInput() bool { return r.spool.Behind() }

@@ -32,8 +32,8 @@ func (s *Spool) SetBehind(is bool) {
 	}
 }
 
-// longestStall is how long before its death an owner may last have read its input. The system gives that death in whole seconds.
-const longestStall = time.Second
+// LongestStall is how long before its death an owner may last have read its input. The system gives that death in whole seconds.
+const LongestStall = time.Second
 
 // SetLastRead says when the owner last read a pipe of which no tally is kept, or found it empty, and with the zero Time
 // that it reads no more. If it dies much later, a whole run may have waited there, and the spool is such a one.
@@ -47,7 +47,7 @@ func noteDeath(whole []byte, at time.Time) {
 	if lastRead == 0 {
 		return
 	}
-	if at.Sub(time.UnixMilli(lastRead)) >= longestStall {
+	if at.Sub(time.UnixMilli(lastRead)) >= LongestStall {
 		whole[partialAt] = 1
 	}
 	binary.NativeEndian.PutUint64(whole[lastReadAt:], 0)
