@@ -16,4 +16,4 @@ Status: open
 
 **With short records** the script passes, at 6.9 s in one run. But its load now takes only 43% of the core, and the cause is unchanged. Where recorders [shed](../one-scheduler.md), some rooms are current sooner, and the last no sooner.
 
-In a later run, on shared cores and with the load at 46%, the script showed it again, at 10.5 s.
+In a later run, on shared cores and with the load at 46%, the script showed it again, at 10.5 s, and at 13.5 s in another.
