@@ -10,4 +10,6 @@
 
 **Test.** `TestARestoreThatOnlyAnUnheardRunExplainsNamesItsPlaceAndServer`.
 
-**Cost.** Such a refusal waits for a roll call.
+Two older tests had demanded `earlier` beside a silent server, and now demand `unflushed`.
+
+**Cost.** Such a refusal waits for a roll call. An export that was made with no roll call still says `earlier`.

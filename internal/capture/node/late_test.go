@@ -67,7 +67,7 @@ func (r *rig) moveBothTwice() (middle *recorder.Recorder) {
 func TestRunsThatNoNodeKnowsMakeNoUnequalStart(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		middle := r.moveBothTwice()
-		Equal(r.T, "without the middle runs", r.answer(r.reader), "refused earlier")
+		Equal(r.T, "without the middle runs", r.answer(r.reader), "refused unflushed")
 		r.heal()
 		r.flush(middle)
 		Equal(r.T, "with them", r.answer(r.reader), "misapplied on a")

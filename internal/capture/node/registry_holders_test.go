@@ -137,3 +137,32 @@ func TestARestoreThatOnlyAnUnheardRunExplainsNamesItsPlaceAndServer(t *testing.T
 		p.says(answer, `"away"`)
 	})
 }
+
+// asTheLastRelease names a table by its first generation alone.
+type asTheLastRelease struct {
+	recorder.Registry
+	name string
+}
+
+func (r asTheLastRelease) List(ctx context.Context, room string) (string, []recorder.Row, error) {
+	_, rows, err := r.Registry.List(ctx, room)
+	return r.name, rows, err
+}
+
+func (r asTheLastRelease) Add(ctx context.Context, row recorder.Row) (string, error) {
+	_, err := r.Registry.Add(ctx, row)
+	return r.name, err
+}
+
+func TestOpenBugACanaryThatEndsLeavesTheOlderFleetItsAnswers(t *testing.T) {
+	OpenBug(t, "stopped-canary-silences-the-registry")
+	withProduct(t, func(p *product) {
+		old := asTheLastRelease{p.table, p.table.Generation()}
+		p.table.Restart()
+		p.closeRoom(p.hostWith(recorder.Options{Name: "home", Registry: old}))
+		p.expectBare("before the canary", "agree")
+		Check(p.host("canary").Close(p.soon()))
+		time.Sleep(15 * time.Second)
+		p.expectBare("after it", "agree")
+	})
+}

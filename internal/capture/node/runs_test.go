@@ -512,7 +512,7 @@ func TestARunThatNoNodeKnowsMakesNoDrift(t *testing.T) {
 		last := r.recorder("last")
 		Check(Must(last.Log("r", "a")).Restore(counterAt(2, 9)))
 		Check(last.Close(r.soon()))
-		Equal(r.T, "without the middle run", r.answer(r.reader), "refused earlier")
+		Equal(r.T, "without the middle run", r.answer(r.reader), "refused unflushed")
 		path := filepath.Join(r.TempDir(), "export")
 		Must(archive.Write(r.soon(), path, r.reader, archive.Plan{Room: "r", Head: Must(r.reader.Head(r.soon(), "r"))}))
 		file := Must(archive.Open(r.soon(), path, nil))
