@@ -67,7 +67,7 @@
 | 230000331 | A late room agreed over unequal own hashes, since a log with a restore lacked an event that no log holds. | The backstop's second reading gives it such events too. |
 | 240000264 | A drift lasted by a running hash that had missed its like. | A hash may miss one also where a restore's source has expired. |
 | 240000964 | A split had healed since one side had left, though a log began with that side's hash. | A log whose first hash is unlike the others' may hold either side. |
-| 240000515 | A restore with no `from` had another state than its own log had, and was named. It had loaded the drifted state of a replica that records nothing more. | Such a restore may copy any replica that had its events, whichever it is linked to. It is named only if each of those went on sound. |
+| 240000515 | A restore with no `from` had another state than its own log had, and was named. It had loaded the drifted state of a replica that records nothing more. | Such a restore may copy any replica that had its events, whichever it is linked to. It is named only if each of those went on sound. One that restarted there is heard through its restart, which misses a drift between two snapshots. |
 | 240000661 | The sweeper listed a skip on one of two logs that open with it, two moves after the one that made it. | The premise about two such openings also covers a hole that only a later record shows. |
 
 ## The judge's mistakes
@@ -107,7 +107,7 @@ Each run took seeds that nothing had been tuned on, of the eight `after_` scenar
 
 The rules cost no answers: in 17,379 rooms from seed 210000001 the misses went from 126 to 120.
 
-The last two share a premise: that a restore with no `from` isn't a faithful copy of another replica's unseen fault. That was doubted only where the link led to another log, or the restore itself showed the fault. Doubting it everywhere added no miss in 560 rooms with bad loads, or in 448 with skips. Five rooms of other tests had named a loader beside a peer that recorded nothing more, and now give that peer a check. `TestARestartWithNoFromMayBeAResyncFromAnIdlePeer` has the twins.
+The last two share a premise: that a restore with no `from` isn't a faithful copy of another replica's unseen fault. That was doubted only where the link led to another log, or the restore itself showed the fault. Doubting it everywhere added no miss in 560 rooms with bad loads, or in 448 with skips. But six rooms of other tests had named a loader beside a peer that recorded nothing more, and now give that peer a check. So an idle room loses that name. To count such peers as rivals for the split itself refused one more, so they bear only on the name. `TestARestartWithNoFromMayBeAResyncFromAnIdlePeer` has the twins.
 
 Before those two, 16,100 rooms from seed 250000001 had three failures, so there is no sign that the rate has fallen. Two are below. In the third a landing's audit failed on where a healed incident was last apart, and its seed wasn't kept.
 

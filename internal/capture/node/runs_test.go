@@ -527,6 +527,7 @@ func TestARunThatNoNodeKnowsMakesNoDrift(t *testing.T) {
 		for replica, count := range map[string]int{"a": 9, "b": 5} {
 			Check(Must(again.Log("r", replica)).Restore(counterAt(2, count)))
 		}
+		Check(Must(again.Log("r", "a")).Check(counterAt(2, 9))) // or b may have copied its drift
 		Check(again.Close(r.soon()))
 		report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Since: verdict.Bound{Replica: "b", Pos: 3}}))
 		Equal(r.T, "a bad load", fmt.Sprint(report.Culprit.Kind, " on ", report.Culprit.Replica), "drift on b")

@@ -50,10 +50,12 @@ func (b *blame) Convicts(found *Finding) (bool, error) {
 // mayBeARivals reports whether a load with no `from` may be a faithful copy of another replica that had its events, and had drifted unseen.
 func (b *blame) mayBeARivals(l *Load) (bool, error) {
 	for _, at := range b.RivalsOf(l.Life) {
-		if rival := b.Extent.At(at); rival != nil && rival.Log != l.Life.Log {
-			if may, err := b.mayHaveDriftedAt(l, rival, at.Pos); may || err != nil {
-				return may, err
-			}
+		rival := b.Extent.At(at)
+		if rival == nil || rival.Log == l.Life.Log || at.Pos == rival.End && rival.Restart() != nil { // its restart speaks for it
+			continue
+		}
+		if may, err := b.mayHaveDriftedAt(l, rival, at.Pos); may || err != nil {
+			return may, err
 		}
 	}
 	return false, nil
