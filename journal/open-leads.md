@@ -98,6 +98,7 @@ The machine was very busy, so times say little.
 - With 25 s of retention and after faults, `serve` took 32 to 38 s on a healthy room of 1,108 ended logs, and refused it as `expired`. With late runs, two questions took over 40 s, and three recorders' closes timed out.
 - In one of two runs of `faultcheck`'s `deploys`, a drift in a room with no `from` was found, and was then neither listed nor failing. One of its logs was unflushed.
 - The fleet's judge takes a room for healthy from the moment that it has healed. But a paused replica may apply the old split's event later, and `--since` then rightly names that. It graded three such answers as wrong.
+- `each-fault` ran twice, unchanged, on five shared cores. Nothing was lost, wrong or listed late. The first run failed on [a bug of `compare`](bugs/compare-fails-with-an-old-file-beside-a-dead-node.md). The second failed on one refusal, in a room that was 0.3 s old: "nothing says who the room's replicas are", beside silent recorders. That names no missing range, and the judge called it untrue.
 - Two planted splits in rooms of hundreds of runs were missing from the last `splits`.
 - With tiny strides between marks, two rooms in 5,600 questions had `healed: null` when swept, and true or false with `--exhaustive`. With no `from`, `splits` sometimes says `healed: true` where `bisect` says `null`, and some listed drifts later lose their keys.
 - With a payload split of three against two, neither side can be rebuilt.
