@@ -1,11 +1,15 @@
 package upgrade
 
 import (
+	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/recorder"
 )
 
 // No printer gives the first for a double. The second is that double's shortest decimal.
@@ -122,4 +126,22 @@ func TestAnOlderRunHidesNoLastDigitBetweenNewerOnes(t *testing.T) {
 	s.record(old, 0, totals("r", "a", exactTotal, false), "--local", "d")
 	s.record(now, 0, append(totals("r", "b", exactTotal, false), totals("r", "c", roundedTotal, false)...), "--local", "d")
 	s.run(now, 3, "bisect", "r", "--local", "d")
+}
+
+func TestTheLastReleaseSendsASpoolsExactDecimalsUnrounded(t *testing.T) {
+	t.Parallel()
+	const long = "0.10000000000000001" // as a double of 0.1 is printed
+	s, old, now := site{t, t.TempDir()}, build(t, levelThree), build(t, "")
+	s.up(old)()
+	rec := Must(recorder.Open(recorder.Options{Cluster: filepath.Join(s.dir, "c/cluster.json"), Spool: filepath.Join(s.dir, "left"), ExactDecimals: true}))
+	l := Must(rec.Log("r", "a"))
+	Check(l.Restore(&recorder.State{Values: map[string][]byte{"k": []byte(long)}}))
+	Check(l.Append(&recorder.Event{ID: history.ID{Origin: "u", Seq: 1}, Payload: []byte(long), Changes: []history.Change{{Key: "k", Before: []byte(long)}}}))
+	ended, end := context.WithCancel(t.Context())
+	end()
+	Equal(t, "it is saved with no node up", rec.Close(ended) == nil, false)
+
+	s.up(old)
+	s.record(old, 0, nil, "--spool", "left")
+	Equal(t, "the numbers that are whole", strings.Count(s.run(now, 0, "cat", "r", "a"), long), 3)
 }

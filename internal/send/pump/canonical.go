@@ -42,6 +42,20 @@ type canonicaliser struct {
 	isExact  bool
 }
 
+// canonicalEntry is for an entry with exact decimals, which v0.6 would round if it were left to send the spool.
+// One that has no canonical form stays as it is, for its sender to report.
+func canonicalEntry(raw []byte) []byte {
+	e, r := readEntry(raw), new(history.Record)
+	if r.ReadContent(e.content) != nil || new(canonicaliser).rewrite(r, canon.Printed) != nil {
+		return raw
+	}
+	entry := appendEntry(make([]byte, 0, len(raw)), r, e.stamp, e.tag, e.flags|EntryCanonical)
+	if checkShape(r, len(entry)) != nil {
+		return raw
+	}
+	return entry
+}
+
 // rewrite rounds numbers as the release that began the run did, since that may have sent the same record already.
 func (c *canonicaliser) rewrite(r *history.Record, rounding canon.Rounding) error {
 	c.values, c.err, c.rounding, c.isExact = c.values[:0], nil, rounding, r.HasExactDecimals()

@@ -196,6 +196,9 @@ func (l *Log) Append(r *history.Record, tag uint64, flags byte) error {
 	buffer := buffers.Get().(*[]byte)
 	*buffer = appendEntry((*buffer)[:0], r, l.stamp(r), tag, flags)
 	flaw := checkShape(r, len(*buffer))
+	if flaw == nil && flags&EntryCanonical == 0 && l.recorder.options.ExactDecimals {
+		*buffer = canonicalEntry(*buffer)
+	}
 	err := l.accept(*buffer, r.Kind, r.Pos, flaw)
 	for l.recorder.options.WaitWhenFull && errors.Is(err, ErrSpoolFull) {
 		l.recorder.holdUpInput()
