@@ -30,6 +30,6 @@
 
 The third is the one that grows with a room's age. For each snapshot with no known source it reads the other lineages from their roots. It would take a running sum of each lineage's drifts, which the pass doesn't have for cold keys. That wasn't tried.
 
-**A lagging recorder** got each of its rooms a visit every 14 s, as if the stream's node lacked their records. That was the commonest reason in a day whose recorders fell behind. A log whose blocks still come now raises no such doubt: `TestALogThatLagsIsNoDoubtUntilItsBlocksStop`. If its node then does lack records, that is seen up to 14 s later.
+**A lagging recorder** got each of its rooms a visit every 14 s, as if the stream's node lacked their records. That was the commonest reason in a day whose recorders fell behind. A log whose blocks still come now raises no such doubt: `TestALogThatLagsIsNoDoubtUntilItsBlocksStop`. If its node then does lack records, that is seen up to 14 s later. In that day, at `--scale 0.04` on five shared cores, those referrals fell from 2,210 to 630, in one run each. The lag still grew, to 66 s before and 78 after.
 
 **Test.** `TestOpenBugASplitThatOnlyADoubtShowsIsListedInTimeAmidManyDoubts`, expected to fail.
