@@ -5,7 +5,7 @@ import (
 	"example.com/splitpoint/internal/format/canon"
 )
 
-// A run's tag says how it rounds numbers. Releases up to 98968dba gave only odd tags or none, and they
+// A run's tag says how it rounds numbers. Releases up to v0.5 gave only odd tags or none, and they
 // keep any other as it is, in spools and in claims. So an even one marks today's rule with no new format.
 
 // NewTag makes some random bits the tag of a run that rounds as given, or as any earlier release.

@@ -9,7 +9,7 @@ import (
 	"example.com/splitpoint/internal/format/field"
 )
 
-// A claim keeps its run's history.Tags in empty Jumps, which the readers of 98968dba pass over:
+// A claim keeps its run's history.Tags in empty Jumps, which the readers of v0.5 pass over:
 //
 //	From  tagsMark
 //	To    the list's revision, times 256, plus the piece's number

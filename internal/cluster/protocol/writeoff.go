@@ -40,7 +40,7 @@ type WriteOff struct {
 // MaxNameBytes limits a recorder's name. Any host's name fits.
 const MaxNameBytes = 255
 
-// Recorder is a session, with the name that it gave. One of cfadaba gives none.
+// Recorder is a session, with the name that it gave. One of v0.3 gives none.
 type Recorder struct {
 	Session Session
 	Name    string `cbor:",omitempty"`

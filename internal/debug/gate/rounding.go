@@ -12,7 +12,7 @@ import (
 	"example.com/splitpoint/internal/format/canon"
 )
 
-// Releases up to 98968dba rounded more decimals than today's. Where records of both hold such a number, equal states
+// Releases up to v0.5 rounded more decimals than today's. Where records of both hold such a number, equal states
 // differ, and that may hide a fault or pass for one. So no split is named from the records as they are stored.
 // A query reads such a room again, with every record rounded as before. See journal/printed-doubles.md.
 

@@ -60,7 +60,7 @@ type Culprit struct {
 	Assumed bool `json:"assumed,omitempty"`
 	// Nondeterministic says that the reducer gave two outcomes from one input of a disputed event.
 	Nondeterministic bool `json:"nondeterministic,omitempty"`
-	// Rounded says that the room's decimals were all read as release 98968dba rounded them, since that recorded part of it.
+	// Rounded says that the room's decimals were all read as v0.5 rounded them, since that recorded part of it.
 	Rounded bool `json:"rounded,omitempty"`
 	// Unfollowed says that nobody looked whether it healed, which is why that is unknown.
 	Unfollowed bool `json:"unfollowed,omitempty"`

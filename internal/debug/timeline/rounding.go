@@ -11,7 +11,7 @@ import (
 
 type roundingAsBefore struct{}
 
-// RoundingAsBefore has the rooms that are opened with a context give each record as release 98968dba would have stored it.
+// RoundingAsBefore has the rooms that are opened with a context give each record as v0.5 would have stored it.
 // A hash whose state no record lists stays as it is, and so do those of checkpoints.
 func RoundingAsBefore(ctx context.Context) context.Context {
 	return context.WithValue(ctx, roundingAsBefore{}, true)
@@ -27,7 +27,7 @@ func (e *Entry) roundAsBefore() {
 	e.Rounding = max(e.Rounding, canon.Short)
 }
 
-// KeepsMoreDigits reports whether a record has a number that release 98968dba would have rounded.
+// KeepsMoreDigits reports whether a record has a number that v0.5 would have rounded.
 func (e *Entry) KeepsMoreDigits() bool {
 	differs := func(value []byte) bool { return len(value) > 0 && !bytes.Equal(canon.Short.Round(value), value) }
 	return e.Rounding == canon.Printed && (differs(e.Payload) || e.Extra != nil && differs(e.Extra.Snapshot) ||

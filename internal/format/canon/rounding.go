@@ -15,7 +15,7 @@ type Rounding uint8
 const (
 	// Printed rounds only what a printer of doubles gives. It is today's rule, and that of Append.
 	Printed Rounding = iota
-	// Short rounds every number that has a fraction or an exponent, and at most 17 digits. Releases up to 98968dba did.
+	// Short rounds every number that has a fraction or an exponent, and at most 17 digits. Releases up to v0.5 did.
 	Short
 	// All rounds every number that isn't written as a whole number of 64 bits. The first release did.
 	All

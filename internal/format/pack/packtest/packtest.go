@@ -184,7 +184,7 @@ func PackShort(runs ...pack.Run) []byte {
 	return b.Finish(nil, 1)
 }
 
-// Bundle puts packs in a bundle, as a recorder of 98968dba does, but with blank tags.
+// Bundle puts packs in a bundle, as a recorder of v0.5 does, but with blank tags.
 func Bundle(packs ...[]byte) []byte {
 	b := []byte{0x40}
 	for _, packed := range packs {
