@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Writes a few rooms in each stored format to a new folder, for internal/lab/acceptance/testdata.
 # Run it when a format gets a new version, and leave the older folders as they are.
-# It needs splitpoint, prometheus-alertmanager and curl on the PATH, and root to mount a tmpfs.
+# It needs splitpoint, prometheus-alertmanager and curl on the PATH, Debian's PostgreSQL, and root for a tmpfs and a host name.
 #
-#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v11
+#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v12
 set -euo pipefail
+[ "$(hostname)" = web-0 ] || exec unshare --uts bash -c 'hostname web-0 && exec bash "$@"' - "$0" "$@" # recorders store it
 mkdir "$1"
 top=$(realpath "$1") parts=$(realpath "$(dirname "$0")/fixtures")
 
@@ -24,12 +25,18 @@ write() (
 	mkdir -p "$out"
 	trap 'kill $(jobs -p) 2> /dev/null || true; wait; umount "$work/small" 2> /dev/null || true; rm -r "$work"' EXIT
 	cd "$work"
-	export XDG_STATE_HOME=$work SPLITPOINT_WEBHOOK=
+	export XDG_STATE_HOME=$work XDG_CACHE_HOME=$work SPLITPOINT_WEBHOOK=
 	# shellcheck source=/dev/null
 	. "$parts/$1.sh"
 )
 
-write rooms "$top"
-for part in spool lodged full kept feed merged short; do
-	write "$part" "$top/$part"
+# Most of each part is waiting, so they run side by side.
+write rooms "$top" &
+writers=($!)
+for part in spool lodged full kept feed merged short expired crowded hurried drained registry refuted marked unconfirmed; do
+	write "$part" "$top/$part" &
+	writers+=($!)
 done
+failed=0
+for writer in "${writers[@]}"; do wait "$writer" || failed=1; done
+[ $failed = 0 ]
