@@ -14,6 +14,6 @@
 
 **Cost.** Nine bytes of each event's build for each such field, and one more run of each replay, in logs that have held a `Date`.
 
-**Fixed later: instances.** A log also notes the shapes of the instances that it has held, up to eight. If a replay asks a value of such a shape for a member that it lacks, its answer can't even confirm the record. That holds for listed keys too, as all are in a Redux state with an instance. "a build that has lost a check against an instance of a class isn't reproduced" was expected to fail. It costs eight bytes of each event's build for each shape, and one more run. An event that reads an absent field of an instance is no longer confirmed.
+**Fixed later: instances.** A log also notes the shapes of the instances that it has held, up to eight. If a replay asks a value of such a shape for a member that it lacks, its answer can't even confirm the record. For listed keys, as all are in a Redux state with an instance, [only hidden members count](optional-field-of-an-instance-refuses-a-healthy-room.md). "a build that has lost a check against an instance of a class isn't reproduced" was expected to fail. It costs eight bytes of each event's build for each shape, and one more run.
 
-**Open.** v0.6's records name no fields and no shapes, and nothing else in them tells a `Date` from its text. "a Date that v0.6 recorded casts doubt" is expected to fail. And Immer asks every object for its ancestry, so a Redux reducer's `instanceof` goes unseen.
+**Open.** v0.6's records name no fields and no shapes, and nothing else in them tells a `Date` from its text. "a Date that v0.6 recorded casts doubt" is expected to fail. And where the record lists an instance, a fix that asks `instanceof`, or calls a method, can still fit a record in which nothing changed.

@@ -1,15 +1,14 @@
-import { instanceAt, logInstanceAt, logInstancesWord, plainKeysWord } from "./form.js";
+import { hiddenWord, instanceAt, instancesWord, logInstanceAt, logInstancesWord, plainKeysWord, wordAt } from "./form.js";
 import { eachValue, replace, type Inputs } from "./inputs.js";
 import { isDateText, passForPlain } from "./json.js";
 import { isBranch } from "./layout.js";
 
-/** All looks, and those of them for a member that no plain object has. */
-const looks = { any: 0, members: 0 };
+/** Is told of each look during a run. */
+let onLook: ((name: PropertyKey) => void) | undefined;
 
 function note<Found>(name: PropertyKey, found: Found): Found {
   if (name === "toJSON" || name === Symbol.toStringTag) return found; // recording asks for those
-  looks.any++;
-  if (typeof name === "string" && !(name in Object.prototype)) looks.members++;
+  onLook?.(name);
   return found;
 }
 
@@ -44,25 +43,28 @@ function spied(value: unknown): unknown {
  */
 export function looksForClass(form: string[], run: Run): boolean {
   const words = new Set(form);
-  return looksAt("any", (value, field) => isObject(value) || (words.size > 1 && words.has(instanceAt(field))), run);
+  return looksAt(() => true, (value, field) => isObject(value) || (words.size > 1 && words.has(instanceAt(field))), run);
 }
 
 /**
  * The same for those values only that are like an instance which the log has held. What such a run makes of the JSON may be
- * just what a build does that never looks, so it can't even confirm a record. Immer asks every object for its ancestry.
+ * just what a build does that never looks, so it can't even confirm a record. If the record's own run met an instance, this may be
+ * that very build, so then only a member counts that some instance has hidden from its JSON.
  */
-export function needsClass(form: string[], keysGiven: number, kind: keyof typeof looks, run: Run): boolean {
+export function needsClass(form: string[], keysGiven: number, run: Run): boolean {
   const words = new Set(form.filter((word) => word.startsWith(logInstancesWord)));
   if (words.size === 0 || form.includes(plainKeysWord(keysGiven))) return false;
-  return looksAt(kind, (value, field) => (isObject(value) && words.has(logInstancesWord)) || words.has(logInstanceAt(value, field)), run);
+  const isHidden = (name: PropertyKey) => typeof name === "string" && !(name in Object.prototype) && (form.includes(hiddenWord) || form.includes(wordAt(hiddenWord, name)));
+  return looksAt(form.includes(instancesWord) ? isHidden : () => true, (value, field) => (isObject(value) && words.has(logInstancesWord)) || words.has(logInstanceAt(value, field)), run);
 }
 
 type Run = (disguise: (inputs: Inputs) => void) => void;
 
 const isObject = (value: unknown): value is object => typeof value === "object" && !Array.isArray(value);
 
-function looksAt(kind: keyof typeof looks, isWatched: (value: unknown, field: string) => boolean, run: Run): boolean {
-  const earlier = looks[kind];
+function looksAt(counts: (name: PropertyKey) => boolean, isWatched: (value: unknown, field: string) => boolean, run: Run): boolean {
+  const seen = { any: false };
+  onLook = (name) => (seen.any ||= counts(name));
   run((inputs) => {
     eachValue(inputs, (holder, key, field) => {
       const value = holder[key];
@@ -71,7 +73,8 @@ function looksAt(kind: keyof typeof looks, isWatched: (value: unknown, field: st
       else replace(holder, key, spied(value));
     });
   });
-  return looks[kind] > earlier;
+  onLook = undefined;
+  return seen.any;
 }
 
 /** A log that has had more kinds of instances than this is taken to have had any object as one. */
@@ -81,6 +84,7 @@ const maxKinds = 8;
 export class InstanceKinds {
   readonly #words = new Set<string>();
   #objects = 0;
+  #hidden = 0;
 
   get form(): string[] {
     return [...this.#words].sort();
@@ -91,14 +95,27 @@ export class InstanceKinds {
     if (typeof value !== "object" || value === null) return;
     const hasOwnForm = "toJSON" in value && typeof value.toJSON === "function";
     const json = hasOwnForm ? (value as { toJSON(): unknown }).toJSON() : value;
-    if (hasOwnForm ? !isDateText(json) : !Array.isArray(value) && !isBranch(value)) this.#note(logInstanceAt(json, field), isObject(json));
+    if (hasOwnForm ? !isDateText(json) : !Array.isArray(value) && !isBranch(value)) {
+      this.#note(logInstanceAt(json, field), isObject(json));
+      this.#noteHidden(value, json);
+    }
     if (Array.isArray(json)) for (const element of json) this.add(element, field);
     else if (isObject(json)) for (const [name, inner] of Object.entries(json)) this.add(inner, name);
+  }
+
+  #noteHidden(instance: object, json: unknown): void {
+    for (let holder: object | null = instance; holder && holder !== Object.prototype; holder = Object.getPrototypeOf(holder) as object | null) {
+      for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(holder))) {
+        const word = wordAt(hiddenWord, name);
+        if (typeof value === "function" || Object.hasOwn(Object(json) as object, name) || this.#words.has(word)) continue;
+        this.#words.add(++this.#hidden > maxKinds ? hiddenWord : word);
+      }
+    }
   }
 
   #note(word: string, isOfObject: boolean): void {
     if (this.#words.has(word)) return;
     if (isOfObject) this.#words.add(++this.#objects > maxKinds ? logInstancesWord : word);
-    else if (this.#words.size < 2 * maxKinds) this.#words.add(word);
+    else if (this.#words.size < 3 * maxKinds) this.#words.add(word);
   }
 }

@@ -10,6 +10,7 @@
 //   %3k1p0z        The same for the event's payload.
 //   &1x9k2f        An object with such names has been an instance in some value of this log. A lone & is any value.
 //   &@3k1p0z       Such a field has held one that was recorded as a text, a number or a list.
+//   ^3k1p0z        Such an instance has had a getter, or a field that its JSON lacks, with such a name. A lone ^ is any name.
 //   !3             With those: the event listed so many keys, and read no instance.
 //   -              The event had no payload.
 //   ?              One value held both a Date and a text like one.
@@ -162,6 +163,8 @@ export const instanceAt = (field: string): string => wordAt(instancesWord, field
 export const [noPayloadWord, mixedDatesWord, frozenWord] = ["-", "?", "_"];
 
 export const [logInstancesWord, twiceWord, trunkWord] = ["&", "=", "/"];
+
+export const hiddenWord = "^";
 
 export const plainKeysWord = (keys: number): string => `!${keys}`;
 

@@ -9,6 +9,7 @@ import { freezeValues } from "./inputs.js";
 import { Layout, restKey, type Branch } from "./layout.js";
 import { conversionsMark, datesMark, formIn, instancesMark, nullsMark, sharingMark } from "./marks.js";
 import { confirmsNothing, deferral, guess, Rejected, serveLines } from "./reducer.js";
+import { withClonesApart } from "./sharing.js";
 import { member } from "./state.js";
 
 interface Request {
@@ -42,13 +43,14 @@ function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = 
   const outcome = replay.run();
   const mixture = recordedMixture(form);
   const apart = mixture ? inReading({ mixture }).run() : outcome;
-  const together = twins.isEmpty ? apart : inReading({ mixture, twins }).run();
+  const together = twins.isEmpty ? apart : withClonesApart(() => inReading({ mixture, twins }).run());
+  const clonedTogether = !twins.isEmpty && form.includes(twiceWord) ? inReading({ mixture, twins }).run() : outcome;
   const likeliest = form.includes(twiceWord) ? together : apart;
   if (!likeliest) return unknown;
-  if (needsClass(form, Object.keys(before).length, "members", (spy) => inReading({ spy }).run())) return confirmsNothing(before);
+  if (needsClass(form, Object.keys(before).length, (spy) => inReading({ spy }).run())) return confirmsNothing(before);
   const after = `{${Array.from(likeliest.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
   const asGuess = guess(after) + unwatched + deferral(likeliest.thrown?.error);
-  if (!outcome || ![apart, together].every((other) => other === outcome || replay.endAlike(outcome, other))) return asGuess;
+  if (!outcome || ![apart, together, clonedTogether].every((other) => other === outcome || replay.endAlike(outcome, other))) return asGuess;
   // What passes for all of a collection may be only some of it in a rebuilt state, which may have a rest too.
   const mayLackKeys = layout.parts.some((part) => part.isCollection && replay.hasAll(part)) || !(Object.hasOwn(before, restKey) || layout.partOf(restKey));
   const reach = mayLackKeys ? unwatched : `,"confined":true`;

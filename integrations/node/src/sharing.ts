@@ -1,4 +1,5 @@
 import { eachValue, replace, type Inputs } from "./inputs.js";
+import { isBranch } from "./layout.js";
 
 /** Which keys hold each object of a state. To change one in place changes all those keys. */
 export class Holders {
@@ -145,4 +146,22 @@ function eachTurn(inputs: Inputs, visit: (turn: number, object: object, put: (ot
     const value = holder[key];
     if (typeof value === "object" && value !== null) visit(turn++, value, (other) => { replace(holder, key, other); });
   });
+}
+
+/**
+ * Has `structuredClone` part what is held twice, during a run on twins. A change to one row of a clone would otherwise reach each
+ * equal row, in a reducer that never asks which objects are one. Only a reducer command may call it.
+ */
+export function withClonesApart<Result>(run: () => Result): Result {
+  const clone = globalThis.structuredClone;
+  const apart = (value: unknown): unknown => {
+    if (Array.isArray(value)) return value.map(apart);
+    return isBranch(value) ? Object.fromEntries(Object.entries(value).map(([name, field]) => [name, apart(field)])) : value;
+  };
+  globalThis.structuredClone = <Value>(value: Value) => clone(apart(value) as Value);
+  try {
+    return run();
+  } finally {
+    globalThis.structuredClone = clone;
+  }
 }

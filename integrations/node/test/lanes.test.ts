@@ -54,6 +54,8 @@ const oddities: [string, string | undefined, unknown, number][] = [
   ["no payload", undefined, 0, 0],
   ["a Date beside a text", "pin the newest", [{ at: new Date(1).toJSON() }, { at: new Date(2) }], 3],
   ["an undefined field that comes first", "fill a field", { a: undefined, b: 1 }, 3],
+  ["equal rows in a clone", "vote in a clone", [{ votes: 0 }, { votes: 0 }, ...Array<object>(2).fill({ votes: 5 })], 0],
+  ["an optional field of an instance", "ask for a lock", new (class Card { votes = 0; })(), 0],
   ["a frozen value", "add to a number", Object.freeze({ n: 1 }), 0],
   ["a list with a named field", "ask for a lock", Object.assign([1], { locked: true }), 3],
 ];

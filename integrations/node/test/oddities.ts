@@ -10,6 +10,7 @@ export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) =
     "fill a field": () => Object.keys(Object.assign(value as object, { a: 2 }))[0],
     "add to a number": () => (value as { n: number }).n++,
     "ask for a lock": () => (value as { locked?: true }).locked ?? false,
+    "vote in a clone": () => structuredClone(value as { votes: number }[]).map((row, i) => (i === 0 && row.votes++, row)),
     create: () => state.get("out") ?? { votes: 0 },
     vote: () => {
       const card = state.get("out") as { votes: number } | undefined;
