@@ -16,7 +16,7 @@ Edits are idempotent functions of the map, because an admin can't always tell wh
 
 **Moves are made one at a time.** A record is saved on two of a room's first few nodes, and readers count on that. Several quick additions could push both out.
 So a change that moves rooms waits until every node has settled under the last map. At first it also waited until no node held a stray room.
-That made removing a node just after adding one take 22 s with a dozen rooms, and in a large cluster it might never end, since recorders spill past any slow home. Only draining nodes now have to be empty. Additions [may now overlap](bugs/nodes-cannot-be-added-in-an-overload.md).
+That made removing a node just after adding one take 22 s with a dozen rooms, and in a large cluster it might never end, since recorders spill past any slow home. Only draining nodes now have to be empty.
 
 **Credentials never expire.** An expiry makes capture depend on clocks and on a renewal that somebody forgets. The map carries a list of revoked credentials instead.
 The first version just hung up on one, and its user saw "connection reset by peer". The node now sends the map that revokes it, which also tells a removed node that comes back to stop.

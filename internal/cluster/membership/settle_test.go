@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -167,30 +166,14 @@ func TestAMapSaysThatADrainHasEndedUntilTheNodeMayTakeRecordsAgain(t *testing.T)
 	}
 }
 
-func TestANodeIsAddedWhileOthersStillFetchTheirRooms(t *testing.T) {
-	for what, c := range map[string]struct {
-		filling, mute []string
-		isAdded       bool
-	}{
-		"none has settled":   {isAdded: true},
-		"two still fill":     {filling: []string{"n3", "n4"}, isAdded: true},
-		"three still fill":   {filling: []string{"n2", "n3", "n4"}},
-		"one can't yet vote": {filling: []string{"n4"}, mute: []string{"n4"}},
-	} {
-		withStandIns(t, 5, func(self cluster.Node, status *protocol.NodeStatus) {
-			status.Settled, status.Ready, status.Votes = false, !slices.Contains(c.filling, self.Name), !slices.Contains(c.mute, self.Name)
+// Marks are read from a room's homes alone, so only one of those may be new.
+func TestAnAdditionWaitsUntilTheLastNewNodeHasSettled(t *testing.T) {
+	for _, hasSettled := range []bool{false, true} {
+		withStandIns(t, 4, func(self cluster.Node, status *protocol.NodeStatus) {
+			isFilled := hasSettled || self.Name != "n3"
+			status.Settled, status.Ready, status.Votes = isFilled, isFilled, true
 		}, func(s *standIns) {
-			Equal(t, "added, if "+what, s.move(Add(cluster.Node{Name: "new", Addr: "new:1", Credential: "new"})) == nil, c.isAdded)
+			Equal(t, "it is added", s.move(Add(cluster.Node{Name: "new", Addr: "new:1", Credential: "new"})) == nil, hasSettled)
 		})
 	}
-}
-
-func TestOnlyAnAdditionToASoundClusterGoesAheadOfTheLastMove(t *testing.T) {
-	m, statuses := mapOf("a1 b1 c1 a2"), Statuses{"a1": {Ready: true}, "b1": {Ready: true}, "c1": {Ready: true}, "a2": {}}
-	may := func(edit Edit) bool { return mayAddMeanwhile(m, Must(edit.applyTo(m)), statuses) }
-	Equal(t, "in another zone", may(Add(inZone("b2"))), true)
-	Equal(t, "in the zone of one that fills", may(Add(inZone("a3"))), false)
-	Equal(t, "with a drain", may(Together(Add(inZone("b2")), Drain("b1"))), false)
-	m.Lost = 1
-	Equal(t, "after a loss", may(Add(inZone("b2"))), false)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
 )
 
 // ErrNotUpgradable reports a node that is down, or runs an older release.
@@ -18,8 +19,7 @@ var ErrNotUpgradable = errors.New("every node must be up, and run this release")
 // counts as down from then on. Such a node, or one that has just died, is named in lagging.
 func (a Admin) Upgrade(ctx context.Context) (lagging []string, err error) {
 	client := a.Nodes
-	unable := func(node cluster.Node, statuses Statuses) string {
-		status := statuses[node.Name]
+	unable := func(_ cluster.Node, status *protocol.NodeStatus) string {
 		if status.Level < cluster.TopLevel {
 			return "running an older release"
 		}
@@ -48,8 +48,7 @@ func (a Admin) Upgrade(ctx context.Context) (lagging []string, err error) {
 // maps, and the map says so. It calls waiting whenever the reasons for the wait change.
 func (a Admin) AwaitSpread(ctx context.Context, waiting func(reasons []string)) error {
 	moot := func(m *cluster.Map) bool { return !m.Unspread }
-	fetching := func(node cluster.Node, statuses Statuses) string {
-		status := statuses[node.Name]
+	fetching := func(_ cluster.Node, status *protocol.NodeStatus) string {
 		if !status.Ready || !status.Settled {
 			return "fetching its rooms"
 		}

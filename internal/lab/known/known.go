@@ -5,5 +5,6 @@ package known
 var scripts = map[string]string{
 	"reopening-a-log-often-lags-for-minutes":  "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 	"acks-lag-after-an-outage":                "known/acks-lag-after-an-outage",
+	"nodes-cannot-be-added-in-an-overload":    "edge/nodes-cannot-be-added-in-an-overload",
 	"until-inside-a-partition-replays-it-all": "known/until-inside-a-partition-replays-it-all",
 }
