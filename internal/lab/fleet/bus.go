@@ -43,6 +43,7 @@ func (b *bus) forget(before int) {
 
 // event is a client's edits, each of another key.
 type event struct {
+	fault   *fault // if it is one of a fault's, which it may outlast
 	id      history.ID
 	client  int
 	parents []history.ID

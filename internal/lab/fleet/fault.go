@@ -72,7 +72,9 @@ func (r *room) damage(kind report.Kind) bool {
 // culprit has a client make one of the fault's events on a replica.
 func (p *planting) culprit(on *replica, client int, edits ...objects.Edit) *event {
 	p.Fault.Events = append(p.Fault.Events, history.ID{Origin: clients[client], Seq: p.bus.sent[client] + 1})
-	return on.actFor(client, edits...)
+	e := on.actFor(client, edits...)
+	e.fault = p.Fault
+	return e
 }
 
 // race has two clients claim a key at once. Only the victim applies the second claim first.

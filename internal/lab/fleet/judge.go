@@ -118,6 +118,8 @@ func (j judge) split(q question, r *report.Report) (Grade, error) {
 	c := r.Culprit
 	if then := j.episodeOf(c, j.To); then.Fault != j.Fault && r.Live != nil && !r.Live.Compared {
 		return j.earlierSplit(then, r)
+	} else if then.Fault != j.Fault && j.reachesInto(q, then.Fault) {
+		return j.splitOfALaggard(q, then, r)
 	}
 	if err := cmp.Or(j.names(c), locates(c), j.mayCallHealed(c)); err != nil {
 		return Wrong, err
@@ -140,8 +142,29 @@ func (j judge) split(q question, r *report.Report) (Grade, error) {
 	return Right, nil
 }
 
-// earlierSplit grades --live's verdict on a whole old room, which it gives if no two running replicas differ.
-// That names the room's first split, and so doesn't answer the page.
+// reachesInto reports whether some replica applied a fault's event after a question's --since. The range then has that record.
+func (j judge) reachesInto(q question, f *fault) bool {
+	at := slices.Index(q.Flags, "--since")
+	if at < 0 {
+		return false
+	}
+	since, err := time.Parse(time.RFC3339Nano, q.Flags[at+1])
+	return err == nil && slices.ContainsFunc(f.AppliedAt, func(t time.Time) bool { return !t.Before(since) && t.Before(j.To) })
+}
+
+// splitOfALaggard grades an answer that names such a fault. In a healthy room it is right if it says, of all that was asked, that this has healed.
+func (j judge) splitOfALaggard(q question, then *truth, r *report.Report) (Grade, error) {
+	if grade, err := j.earlierSplit(then, r); grade == Wrong || j.Fault != nil || r.Culprit.Healed != report.Healed {
+		return grade, err
+	}
+	if err := j.covers(q, r); err != nil {
+		return Wrong, err
+	}
+	return Right, nil
+}
+
+// earlierSplit grades an answer that names one of an old room's earlier splits, and so doesn't answer the page.
+// So does --live's verdict on the whole room, which it gives if no two running replicas differ.
 func (j judge) earlierSplit(then *truth, r *report.Report) (Grade, error) {
 	earlier := judge{then, j.period, j.backlogs}
 	err := cmp.Or(earlier.names(r.Culprit), locates(r.Culprit))
@@ -158,7 +181,7 @@ func (j judge) earlierSplit(then *truth, r *report.Report) (Grade, error) {
 	if err != nil {
 		return Wrong, err
 	}
-	return Vague, errors.New("it finds no running replicas that differ, and names an earlier split")
+	return Vague, errors.New("it names an earlier split")
 }
 
 // mustKnow reports whether the answer has to cover what happened at some time.

@@ -251,6 +251,38 @@ func TestAnOldRoomsEarlierSplitAnswersNoPage(t *testing.T) {
 	}
 }
 
+// The room has been sound since second 40. A paused replica applies the event of its earlier split at second 45.
+func TestSinceMayNameAnEarlierSplitOnlyIfItHasOneOfItsRecords(t *testing.T) {
+	for name, c := range map[string]struct {
+		want   Grade
+		change func(s *scene, todays *fault)
+	}{
+		"healed":                      {Right, func(*scene, *fault) {}},
+		"not known to have":           {Vague, func(s *scene, _ *fault) { s.culprit.Healed = report.HealingUnknown }},
+		"with all its records before": {Wrong, func(s *scene, _ *fault) { s.Earlier[0].AppliedAt[1] = second(39) }},
+		"with one after the answer":   {Wrong, func(s *scene, _ *fault) { s.Earlier[0].AppliedAt[1] = second(62) }},
+		"as lasting":                  {Wrong, func(s *scene, _ *fault) { s.culprit.Healed = report.Unhealed }},
+		"on another replica":          {Wrong, func(s *scene, _ *fault) { s.culprit.Replica = "a" }},
+		"at another position":         {Wrong, func(s *scene, _ *fault) { s.culprit.Positions["a"]++ }},
+		"beside a false lasting one":  {Wrong, func(s *scene, _ *fault) { s.report.Lasting = s.culprit }},
+		"short of a log's end":        {Wrong, func(s *scene, _ *fault) { s.report.Logs[1].To-- }},
+		"by two hashes":               {Wrong, func(s *scene, _ *fault) { s.asked.Flags = nil; s.byHashes() }},
+		"alone, while today's lasts":  {Wrong, func(s *scene, todays *fault) { s.Fault = todays }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(report.Misapplied)
+			earlier, todays, split := s.Fault, *s.Fault, s.report
+			todays.Planted, todays.Events = second(50), []history.ID{thirdID}
+			earlier.AppliedAt, s.culprit.Healed = []time.Time{second(20), second(45)}, report.Healed
+			s.alikeSince(30)
+			s.healthy()
+			s.Earlier, s.report, s.asked.Flags = []*fault{earlier}, split, []string{"--since", second(40).UTC().Format(time.RFC3339Nano)}
+			c.change(s, &todays)
+			s.expect(t, c.want)
+		})
+	}
+}
+
 func TestTwoDriftsOfOneKeyAreToldApartByTheirPlaces(t *testing.T) {
 	s := newScene(report.Drift)
 	earlier := *s.Fault

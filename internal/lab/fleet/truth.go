@@ -87,6 +87,8 @@ type fault struct {
 	Events  []history.ID `json:"events,omitempty"` // none for a drift, and two for an order
 	// Applied has the positions at which each replica applied one of Events.
 	Applied map[string][]history.Pos `json:"applied,omitempty"`
+	// AppliedAt has when they did. A paused replica may do so long after the fault has healed.
+	AppliedAt []time.Time `json:"applied_at,omitempty"`
 	// A drift came right after the position DriftedAfter, and with a restore if AtLoad.
 	DriftedAfter history.Pos `json:"drifted_after,omitempty"`
 	AtLoad       bool        `json:"at_load,omitempty"`
