@@ -417,10 +417,14 @@ func TestDraftsAreSpelledOutOnlyWhileThereIsRoomToSpare(t *testing.T) {
 		opened := Must(Open(Options{Dir: "data", FS: vfs.NewMem(), Memory: 16 << 20, Level: shortLevel, SpellsDrafts: true}))
 		s, l := &shortStore{merging: &merging{Store: opened}, t: t}, packtest.NewKeyedLog("r", "a", 1, 30)
 		defer s.Close()
+		workFor := func(oneIn int64) {
+			s.ingest.worked.Store(int64(cap(s.ingest.cores)) * int64(loadInterval) / oneIn)
+			s.ingest.measureLoad()
+		}
+		workFor(17)
 		s.shelve(l, 1, 10, 10)
-		Equal(t, "short blocks while it is idle", s.shortBlocks(), 0)
-		s.ingest.worked.Store(int64(cap(s.ingest.cores)) * int64(loadInterval) / 4)
-		s.ingest.measureLoad()
+		Equal(t, "short blocks while it is nearly idle", s.shortBlocks(), 0)
+		workFor(15)
 		s.shelve(l, 11, 20, 10)
 		Equal(t, "under load", s.shortBlocks(), 1)
 		time.Sleep(2 * loadInterval)
