@@ -2,9 +2,11 @@ package truth
 
 import (
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -97,10 +99,47 @@ func (h *hearing) noteLateParents(l *lineage) {
 		path := h.onward(tip, id)
 		at := slices.IndexFunc(path, func(m *sim.Moment) bool { return isEvent(m) && m.Record.ID == id })
 		f.mayCome = at >= 0 && (!l.inUse || !h.Until.IsZero())
+		f.overdue = f.mayCome && h.abandonsAnOldHole(l, id)
 		f.comes = f.mayCome && !l.mayBeInUse && h.seesAll() && all(path[:at], func(m *sim.Moment) bool {
 			return !isRestore(m) || m.Record.Pos > 1 && m.Replica == l.replica || m.Record.Extra.From.Pos > 0
 		})
 	}
+}
+
+// grace is how long a hole may last and be only a late parent: see the contract's point 9.
+const grace = 10 * time.Second
+
+// abandonsAnOldHole reports whether a lineage had gone on without an event for its grace, when a restore that is no restart replaced it.
+// The time between two lives doesn't count, since each has its own clock.
+func (j *Judge) abandonsAnOldHole(l *lineage, id history.ID) bool {
+	e, tip := j.numbers[id], l.tip().Record
+	if l.held.has(e) || !l.counted.has(e) || int(tip.Pos) == len(j.room.Log(l.replica)) ||
+		j.cut(j.room.At(history.Place{Replica: l.replica, Pos: tip.Pos + 1})).covers(l.counted) {
+		return false
+	}
+	var lasted, last int64
+	for _, s := range l.steps[l.at[e]:] {
+		if s.Moment == nil || s.Record == nil {
+			continue
+		} else if last != 0 && !isRestore(s.Moment) {
+			lasted += s.Record.Time - last
+		}
+		last = s.Record.Time
+	}
+	return time.Duration(lasted) >= grace
+}
+
+// overdueSkips returns those that the view shows, as far as an early end of its range leaves both sides' records.
+func (h *hearing) overdueSkips() []*fault {
+	toTheEnd := *h
+	toTheEnd.Until = verdict.Bound{}
+	return h.faults(func(f *fault) bool {
+		asASkip := *f
+		asASkip.comes, asASkip.mayCome = false, false
+		return f.overdue && h.seesStart() && h.precedesUntil(f.planted) && slices.ContainsFunc(h.compared, func(other *lineage) bool {
+			return other.replica != f.lineage.replica && toTheEnd.shows(&asASkip, other) && h.precedesUntil(other.steps[other.at[f.event]].Moment)
+		})
+	})
 }
 
 // awaitsEvent reports whether a stretch may differ by a late parent: it follows the hole, on that event's keys or on a board.

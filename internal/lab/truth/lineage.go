@@ -113,6 +113,8 @@ type fault struct {
 	// comes is a skip only as of a page's state, or of one that was left: the replica goes on to apply the event.
 	// With mayCome alone, the view may not show that.
 	comes, mayCome bool
+	// overdue is such a skip that its lineage kept for the whole grace, until a rollback ended it. It needn't be named, but rules out `agree`.
+	overdue bool
 
 	// The rest is for drifts.
 	shown    *sim.Moment
