@@ -168,6 +168,28 @@ func TestAPromotionBeginsANewGeneration(t *testing.T) {
 	Equal(t, "whether the generation is continued", continues(generationOf(t, r), before), false)
 }
 
+func TestARecorderThatOutlastsAFailoverMeetsANewcomersGeneration(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t)
+	var name atomic.Pointer[pgtest.Server]
+	name.Store(primary)
+	r := redirected(t, primary, func(context.Context) (*pgtest.Server, error) { return name.Load(), nil })
+	generationOf(t, r)
+	standby := primary.Standby()
+	standby.Crash()
+	before := Must(r.Add(t.Context(), rowOf("r", "01")))
+	primary.Crash()
+	standby.Restart()
+	standby.Promote()
+	name.Store(standby)
+
+	newcomers := Must(postgres.New(standby.Open()).Add(t.Context(), rowOf("r", "02")))
+	_, _, _ = r.List(t.Context(), "r") // which may find its connection ended
+	Equal(t, "its generation", generationOf(t, r), newcomers)
+	Equal(t, "whether that continues the old one", continues(newcomers, before), false)
+	Equal(t, "the rows", idsOf(t, r, "r"), "02")
+}
+
 // synchronous returns a primary whose commits wait for its standby.
 func synchronous(t *testing.T) (primary, standby *pgtest.Server) {
 	primary = pgtest.Start(t)
