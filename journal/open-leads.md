@@ -109,3 +109,20 @@ The machine was very busy, so times say little.
 
 - In one run of `faultcheck`'s `deploys`, beside a dead node, seven questions were refused within 6 s for two silent recorders, just as the load closed its servers. By reading, a recorder that stops without closing its logs, as `record` does, vouches no more until it has left the roll.
 - For a minute after nodes were added in an overload, each turned down about a tenth of its short records as unfounded.
+
+## From the testers of the frozen formats' changes
+
+None of these was traced.
+
+- Records stayed 2.6 to 3 retentions on completely full disks of 32 MB, and repair there fetched hundreds of MB that it seems to have discarded. An emptied node among full peers wasn't ready in 120 s.
+- Sound disks still log "a block file stays, since some of it can't be read" and "merging failed". By reading, freeing races with a merge or with expiry. `verify` stayed clean.
+- An index's table was empty after one imitated power cut of 61, and the node rebuilt its index. The tester's copy may not have been synced.
+- By reading, the inflow that `status` and `admin set --retention` go by counts fresh blocks, which [can be far larger](bugs/a-lost-short-record-takes-later-ones.md) than merged ones.
+- In a slow room with many moves, a listed split expired before it was kept as an incident.
+- After a seal, a drift with no `from` that `bisect` names as `lasting` was listed only as differing. Beside silent or sealed servers some skips were listed after 46 to 58 s, and a few never.
+- By reading, the stream checks a returning faulty replica's restore against its own closed log, so a busy room might stay "healed" for five minutes.
+- A cut-off `record` with nothing unsaved exits 0 with no warning, and is silent afterwards.
+- One `admin drain` took 107 s on busy cores, beside 16 refusals as `unflushed`. One `remove --lost` never took effect, and its output was lost.
+- After a restore of all nodes and then expiry, `cat` exits 0 on a continued log that the other readers refuse.
+- Healthy Redux rooms with one package of v0.6 and one of v0.7 were `undecided` in 4 of 24, and `compare` said `differs` in 3. The one that was read had an old record with an `undefined` field.
+- `rebuild` lost an `undefined` field that only the fixed build makes. By reading, it drops the history of a Yjs document with `gc: false`.
