@@ -23,9 +23,9 @@ type namedModel struct {
 
 func (m namedModel) ID() string { return m.id }
 
-// sendFrozenSpool has a new recorder find a gzipped spool in its folder.
-func (w *world) sendFrozenSpool(path, destination string) {
-	time.Sleep(time.Until(time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC))) // the day after they were written
+// sendFrozenSpool has a new recorder find a gzipped spool in its folder, on the day after it was written in January 2027.
+func (w *world) sendFrozenSpool(path, destination string, writtenOn int) {
+	time.Sleep(time.Until(time.Date(2027, 1, writtenOn+1, 0, 0, 0, 0, time.UTC)))
 	packed := Must(os.ReadFile(path))
 	w.must(os.WriteFile(w.spool+"/old.spool", Must(io.ReadAll(Must(gzip.NewReader(bytes.NewReader(packed))))), 0o600))
 	rec := Must(hook.Open(namedModel{w.model, destination}, recorder.Options{Spool: w.spool}))
@@ -36,7 +36,7 @@ func (w *world) sendFrozenSpool(path, destination string) {
 // cfadaba's `record` left the file when it was killed with no node up. It must never be written again.
 func TestASpoolOfTheReleaseOfLevelZero(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
-		w.sendFrozenSpool("testdata/cfadaba.spool.gz", "cd74e43edc8adba9eddd3624bf4bf8a169e05a22")
+		w.sendFrozenSpool("testdata/cfadaba.spool.gz", "cd74e43edc8adba9eddd3624bf4bf8a169e05a22", 8)
 
 		w.expect("closed", "1-3 6-7 closed")
 		w.expect("open", "1-2 silent")
@@ -47,12 +47,15 @@ func TestASpoolOfTheReleaseOfLevelZero(t *testing.T) {
 	})
 }
 
-func TestASpoolOfTheReleaseOfLevelOne(t *testing.T) {
-	const folder = "../internal/lab/acceptance/testdata/v8/spool/"
+func TestASpoolOfTheReleaseOfLevelOne(t *testing.T)  { checkSpoolOfSet(t, "v8", 8) }
+func TestASpoolOfTheReleaseOfLevelFour(t *testing.T) { checkSpoolOfSet(t, "v11", 10) }
+
+func checkSpoolOfSet(t *testing.T, set string, writtenOn int) {
+	folder := "../internal/lab/acceptance/testdata/" + set + "/spool/"
 	destination := uplink.Cluster(Must(cluster.Load(folder+"reader.json")), nil)
 	defer destination.Close()
 	inWorld(t, 3, func(w *world) {
-		w.sendFrozenSpool(folder+"spool.gz", destination.ID())
+		w.sendFrozenSpool(folder+"spool.gz", destination.ID(), writtenOn)
 
 		w.expect("closed", "1-2 closed")
 		w.expect("open", "1-1 silent")

@@ -29,11 +29,11 @@ package cluster
 //     home. A sweeper may read a node's new blocks as a stream. A pack may hold short records, and a reply list those as unfounded.
 //     A node may store blocks of them, also in merged files, and a floor may keep values for them. Nodes keep expectations, in
 //     their index.
-//   - Level 4. A node may keep a stub in place of an expired room's runs. A claim may say that an earlier run was refused as expired.
-//     The roll has an entry for each registry and prefix, and nodes pass on a recorder that too few have heard. The map may have a
-//     `drained` node. A head may leave out closed logs and runs.
-//     A reader may ask for short blocks. The map may have `lengthened`.
-//     A crowded room's runs may lie in an index as a base and its changes.
+//   - Level 4. A node may keep a stub in place of an expired room's runs, and a crowded room's runs as a base and its changes.
+//     A claim may say that an earlier run was refused as expired. The roll has an entry for each registry and prefix, a seat may
+//     have its scope, kin, start and table, and a write-off may say that its registry was unread. Nodes pass on a recorder that too
+//     few have heard. The map may have `lengthened` and a `drained` node. A head may leave out closed logs and runs, and a reader
+//     may ask for short blocks.
 type Level uint8
 
 // TopLevel is the highest level that this program knows. A new cluster starts at it.

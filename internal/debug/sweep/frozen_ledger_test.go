@@ -9,9 +9,12 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-func TestALedgerWithAFiringAlertAsLevelOneStoredIt(t *testing.T) {
+func TestALedgerWithAFiringAlertAsLevelOneStoredIt(t *testing.T)  { checkLedgerOfSet(t, "v8") }
+func TestALedgerWithAFiringAlertAsLevelFourStoredIt(t *testing.T) { checkLedgerOfSet(t, "v11") }
+
+func checkLedgerOfSet(t *testing.T, set string) {
 	dir := t.TempDir()
-	Check(os.CopyFS(dir, os.DirFS("../../lab/acceptance/testdata/v8/data")))
+	Check(os.CopyFS(dir, os.DirFS("../../lab/acceptance/testdata/"+set+"/data")))
 	s := Must(store.Open(store.Options{Dir: dir}))
 	defer s.Close()
 	stored := map[string]source.Mark{"doc/" + ledgerKey: Must(s.Mark("doc", ledgerKey))}

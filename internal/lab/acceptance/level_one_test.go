@@ -12,7 +12,7 @@ import (
 )
 
 func inEachSetOfLevelOne(t *testing.T, check func(t *testing.T, set string)) {
-	for _, name := range []string{"v8-early", "v8", "v9", "v10"} {
+	for _, name := range []string{"v8-early", "v8", "v9", "v10", "v11"} {
 		t.Run(name, func(t *testing.T) { check(t, "testdata/"+name) })
 	}
 }
@@ -21,6 +21,7 @@ func TestTheLodgedSectionsOfTheFirstVersion(t *testing.T) {
 	checkLodgedSections(t, "testdata/v8")
 	checkLodgedSections(t, "testdata/v9")
 	checkLodgedSections(t, "testdata/v10")
+	checkLodgedSections(t, "testdata/v11")
 }
 
 func checkLodgedSections(t *testing.T, set string) {
@@ -38,6 +39,7 @@ func TestAMapWithTheSettingsOfEachLevel(t *testing.T) {
 	checkSettings(t, "testdata/v8", 1)
 	checkSettings(t, "testdata/v9", 2)
 	checkSettings(t, "testdata/v10", 3)
+	checkSettings(t, "testdata/v11", 4)
 }
 
 func checkSettings(t *testing.T, set string, level cluster.Level) {

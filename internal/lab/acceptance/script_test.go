@@ -37,7 +37,7 @@ func TestScripts(t *testing.T) {
 
 // The credentials in these files are of clusters that were deleted as soon as the fixtures were written.
 func TestAClusterFileOfEachVersion(t *testing.T) {
-	for _, version := range []string{"v1", "v2", "v3", "v4", "v5", "v6", "v7", "v8", "v9", "v10"} {
+	for _, version := range []string{"v1", "v2", "v3", "v4", "v5", "v6", "v7", "v8", "v9", "v10", "v11"} {
 		config := Must(cluster.Load("testdata/" + version + "/reader.json"))
 		Equal(t, "role", config.Role, cluster.RoleReader)
 		Equal(t, "node", config.Map.Nodes[0].Name, "node-1")

@@ -10,9 +10,12 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-func TestAnExpectationAsLevelThreeStoredIt(t *testing.T) {
+func TestAnExpectationAsLevelThreeStoredIt(t *testing.T) { checkExpectationOfSet(t, "v10") }
+func TestAnExpectationAsLevelFourStoredIt(t *testing.T)  { checkExpectationOfSet(t, "v11") }
+
+func checkExpectationOfSet(t *testing.T, set string) {
 	dir := t.TempDir()
-	Check(os.CopyFS(dir, os.DirFS("../../../lab/acceptance/testdata/v10/short/data")))
+	Check(os.CopyFS(dir, os.DirFS("../../../lab/acceptance/testdata/"+set+"/short/data")))
 	s := Must(store.Open(store.Options{Dir: dir}))
 	defer s.Close()
 	stored := Must(meta.Load[protocol.Expectations](s, meta.Expectations))
