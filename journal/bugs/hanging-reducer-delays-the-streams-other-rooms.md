@@ -1,13 +1,11 @@
-# A hanging reducer delayed the stream's other rooms
+# A hanging reducer delays the stream's other rooms (open)
 
 **Found by** a model tester of pages and alerts (Y9).
 
-**How it showed.** While a command hung on four rooms' events a second, two thirds of other rooms' splits were posted over 30 s late. About 800 rooms were referred to visits, for 132 on which it hung.
+**How it shows.** While a command hangs on four rooms' events a second, two thirds of other rooms' splits are posted over 30 s late.
 
-**Cause.** The stream waited 5 s for a batch of many rooms' replays, for each reducer in turn, and then referred all of those rooms.
+**Cause,** by reading. The stream waits 5 s for a batch of many rooms' replays, and then refers all of them to visits.
 
-**Fix.** It waits 100 ms, and then leaves the batch to go on beside it. After 2.5 s the batch's rooms are tried apart, and only one that takes 5 s more is referred. A batch that is left behind counts as lag. With 64 of those the stream waits again, so a reducer that is only slow still holds it back.
+**Tried.** The stream waited 100 ms, and then left a batch to go on beside it. After 2.5 s the batch's rooms were tried apart, and only one that took 5 s more was referred. In the tester's script all 33 splits were then posted within 23 s, and 132 rooms were referred in place of 800. But [a busy reducer was taken for hung](busy-reducer-is-taken-for-hung.md), so that was undone. Another try must time a replay from when a copy takes it up.
 
-**Tests.** `TestAReducerThatHangsInEveryPageCostsNoOtherRoomAVisitOrTime`. In the tester's script all 33 splits were posted within 23 s, and just those 132 rooms were referred.
-
-**Cost.** Up to 64 batches of about 1 MiB stay in memory. A command hangs once more on each such event. A reducer in the sweeper's own process can't be stopped, so that leaves one more goroutine.
+**Test.** `TestOpenBugAReducerThatHangsInEveryPageCostsNoOtherRoomAVisitOrTime` is expected to fail.

@@ -5,7 +5,7 @@
 // So it needs no lineages, and one table serves all of a room's logs, through loads and moves:
 //
 //   - Each record says what its keys held for two sets of events, and must agree with all earlier records (records.go).
-//   - Where the records of one event differ, the reducer must reproduce each of them (variants.go, replays.go, batch.go).
+//   - Where the records of one event differ, the reducer must reproduce each of them (variants.go, replays.go).
 //   - A check must have the hash that its log's records add up to, and a restore the one that the table gives (restores.go).
 //
 // A set of events is known by the sum of their digests. A [Room] keeps only the events that some log still lacks,

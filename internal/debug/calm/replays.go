@@ -26,7 +26,6 @@ type Replays struct {
 	calls []reducer.Call
 	each  []*reducer.Call
 	keys  []history.Change
-	right []bool // by record, or empty
 }
 
 // Reset empties it, and keeps its memory. The reducer must have returned from all its calls.
@@ -34,7 +33,7 @@ func (r *Replays) Reset() {
 	clear(r.records)
 	clear(r.calls)
 	clear(r.keys)
-	r.records, r.right, r.space = r.records[:0], r.right[:0], space{bytes: r.space.bytes[:0], changes: r.space.changes[:0]}
+	r.records, r.space = r.records[:0], space{bytes: r.space.bytes[:0], changes: r.space.changes[:0]}
 }
 
 // Owed is some of the records in a Replays.
@@ -56,6 +55,7 @@ type record struct {
 	payload []byte
 	changes []history.Change
 	rules   expected.Set // by which the reducer may differ
+	isRight bool
 }
 
 // RunTogether replays all the records at once, if the reducer takes batches. Check must follow.
@@ -81,10 +81,9 @@ func (r *Replays) RunTogether(with reducer.Reducer) {
 	}
 	batcher.ApplyAll(each)
 	r.respell()
-	r.right = cleared(r.right, r.Len())
 	for i := range calls {
 		isSigned := (&history.Record{Extra: &history.Extra{Build: r.records[i].build}}).HasNegativeZeros() // only a replay of its own gets the signs
-		r.right[i] = calls[i].Err == nil && !isSigned && r.records[i].isExplained(func(key int) []byte { return calls[i].Keys[key].After })
+		r.records[i].isRight = calls[i].Err == nil && !isSigned && r.records[i].isExplained(func(key int) []byte { return calls[i].Keys[key].After })
 	}
 }
 
@@ -106,8 +105,8 @@ func (r *Replays) respell() {
 // by a replay of its own, since the fault may have been another room's, or only a matter of spelling.
 func (r *Replays) Check(with reducer.Reducer, owed Owed) error {
 	var replayer *replay.Replayer
-	for i, x := range r.records[owed.from:owed.to] {
-		if len(r.right) > 0 && r.right[owed.from+i] {
+	for _, x := range r.records[owed.from:owed.to] {
+		if x.isRight {
 			continue
 		} else if replayer == nil {
 			replayer = replay.New(with)

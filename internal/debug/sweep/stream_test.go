@@ -37,11 +37,14 @@ type streams struct {
 	unheard        string        // one whose blocks lack that replica
 	settles        bool          // a visit that lists a split leaves nothing open
 	hang           chan struct{} // if set, the reducer waits for it on the events of origin "rare"
+	replayTakes    time.Duration // if set, the reducer is busy
 }
 
 func (st *streams) watcher() *Watcher {
 	if st == nil {
 		return nil
+	} else if st.replayTakes > 0 {
+		return &Watcher{Source: st.src, Reducers: Reducers{"": busy{st, make(chan struct{}, 1), st.replayTakes}}}
 	}
 	return &Watcher{Source: st.src, Reducers: Reducers{"": st}}
 }
@@ -370,7 +373,45 @@ func TestAReducerThatHangsHoldsUpNoOtherRoomsBlocks(t *testing.T) {
 	})
 }
 
-func TestAReducerThatHangsInEveryPageCostsNoOtherRoomAVisitOrTime(t *testing.T) {
+// busy is a reducer that takes batches, one at a time.
+type busy struct {
+	*streams
+	turn chan struct{}
+	each time.Duration
+}
+
+func (b busy) ApplyAll(calls []*reducer.Call) {
+	b.turn <- struct{}{}
+	defer func() { <-b.turn }()
+	time.Sleep(time.Duration(len(calls)) * b.each)
+	for _, call := range calls {
+		call.Err = b.Apply(call.Event, call.Keys)
+	}
+}
+
+// Each burst is 120 replays, which take four of the five seconds until the next.
+func TestABusyReducerCostsNoRoomAVisit(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.streams = &streams{src: new(memory.Source), counts: map[string]int{}, sealed: map[string]int{}, replayTakes: time.Second / 30}
+		rooms := roomNames(30)
+		w.startSweeper()
+		time.Sleep(2 * time.Second)
+		w.count(rooms, 2*blockEvery)
+		before := w.visitsTo(rooms...)
+		for burst := range 6 {
+			for _, room := range rooms {
+				w.write(room, 2)
+				w.recordCrossing(room, fmt.Sprint("x", burst, "-"))
+			}
+			w.makeBlocks()
+			time.Sleep(5 * time.Second)
+		}
+		Equal(t, "visits", w.visitsTo(rooms...)-before, 0)
+	})
+}
+
+func TestOpenBugAReducerThatHangsInEveryPageCostsNoOtherRoomAVisitOrTime(t *testing.T) {
+	OpenBug(t, "hanging-reducer-delays-the-streams-other-rooms")
 	withStreams(t, func(w *world, rooms []string, _ func()) {
 		w.streams.hang = make(chan struct{})
 		defer close(w.streams.hang)
