@@ -13,60 +13,43 @@
 - [A faulty replica closed its log and expired, and the room then agreed](closed-faulty-replica-expires-into-agree.md)
 - [A cluster that begins anew deceives a client that never met it (open)](cluster-that-begins-anew-deceives-a-new-client.md)
 - [`compare` can pass an event with two outcomes by luck](compare-passes-an-unsampled-event-by-luck.md)
-- [A shared Yjs client id is called a drift if the clashing text is deleted (open)](deleted-clash-of-a-client-id-is-called-a-drift.md)
+- [A shared Yjs client id is called a drift if the clashing text is deleted (open in part)](deleted-clash-of-a-client-id-is-called-a-drift.md)
 - [A dispute behind a dispute is only suspected (open)](dispute-behind-a-dispute-is-only-suspected.md)
-- [`expect` leaves no line in the access log (open)](expect-leaves-no-line-in-the-access-log.md)
-- [`expect` takes a listed path, and matches nothing (open)](expect-takes-a-listed-path-and-matches-nothing.md)
 - [Expired records that went with no floor are refused as `chain` (open)](expired-records-with-no-floor-read-as-chain.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
-- [A failover to a standby whose table was still logged kept the generation (open in part)](failover-to-a-still-logged-standby-keeps-the-generation.md)
 - [A fetched `Date` was replayed as text (open in part)](fetched-date-is-replayed-as-text.md)
 - [A full spool fails every registered load (open)](full-spool-fails-every-registered-load.md)
 - [A gap after `--until` may hide a rollback into the range](gap-after-until-may-hide-a-rollback.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
 - [A hanging reducer delays the stream's other rooms (open)](hanging-reducer-delays-the-streams-other-rooms.md)
-- [A killed `record` cost its rooms the registry](killed-record-costs-its-rooms-the-registry.md)
+- [A killed `record` cost its rooms the registry (open in part)](killed-record-costs-its-rooms-the-registry.md)
+- [A `record` that was killed over an unread pipe was excused by its successor](killed-record-is-excused-over-its-unread-pipe.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
-- [A longer retention revives an expired seal](longer-retention-revives-an-expired-seal.md)
-- [A longer retention that overflows the disks isn't refused (open)](longer-retention-that-overflows-is-not-refused.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
-- [`--mask-values` shows users' names that are a map's keys (open)](masking-shows-names-that-are-a-maps-keys.md)
-- [After a new generation, `seal` fails for a dead server with advice that can't work](new-generation-strands-a-dead-server.md)
-- [A node that restarts in an overload doesn't vote for minutes (open)](node-that-restarts-in-an-overload-never-votes.md)
+- [A node that restarts in an overload doesn't vote for minutes](node-that-restarts-in-an-overload-never-votes.md)
 - [Nodes can't be added in an overload (open)](nodes-cannot-be-added-in-an-overload.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
-- [A suspect that pages is listed only as expected (open)](paged-suspect-is-listed-only-as-expected.md)
 - [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
-- [A recorder keeps a table of keys for every open log (open)](recorder-keeps-a-map-of-keys-for-every-open-log.md)
 - [A reducer that changes and keeps its name inherits the marks](reducer-that-keeps-its-name-inherits-the-marks.md)
 - [A stopped run turns off Immer's freezing in the host (open in part)](redux-broken-off-replay-turns-off-immers-freezing.md)
-- [Beside a `null` member, an event that uses a `Date` left a gap (open for classes)](redux-null-member-beside-a-date-leaves-a-gap.md)
-- [A registered server that has loaded no room yet bears on all rooms](registered-server-with-no-room-yet-refuses-all.md)
+- [Beside a `null` member, an event that uses a `Date` left a gap (open in part)](redux-null-member-beside-a-date-leaves-a-gap.md)
 - [A registry on files that were put back kept its generation (open in part)](registry-on-files-that-are-put-back-keeps-its-generation.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
-- [A registry that is restored from a dump can keep its generation (open in part)](restored-dump-keeps-the-generation.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
 - [A rollback that misleads two witnesses passes for a restart (open)](rollback-that-misleads-two-witnesses.md)
 - [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
-- [A second fault on its key takes a lasting drift off the list](second-fault-on-its-key-unlists-a-lasting-drift.md)
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
 - [Some odd splits still make a page read far back](some-odd-splits-take-a-full-pass.md)
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
+- [A new recorder that ends in a fleet of v0.6 leaves the registry silent (open)](stopped-canary-silences-the-registry.md)
 - [A node that was stopped keeps its records past the retention (open)](stopped-node-keeps-records-past-retention.md)
 - [A stretch that outlasts retention is swept again at each expiry](stretch-that-outlasts-retention-is-swept-again.md)
-- [A suspect's group matches nothing (open)](suspects-group-matches-nothing.md)
-- [A sweeper dies under a limit on its data (open)](sweeper-dies-under-a-data-limit.md)
-- [A sweeper outgrows its memory on large values (open)](sweeper-outgrows-its-memory-on-large-values.md)
-- [After an unconfirmed restart, any silent registered server refuses rooms that began later (open)](unconfirmed-restart-disables-the-registry.md)
-- [An unheard run is refused as `earlier`, with no range (open)](unheard-run-is-refused-as-earlier-with-no-range.md)
-- [Acknowledgements that nobody reads keep every closed log (open)](unread-acknowledgements-keep-every-closed-log.md)
 - [An `--until` inside a partition replays all of it](until-inside-a-partition-replays-it-all.md)
-- [An upgrade leaves a silent registry (open)](upgrade-leaves-a-silent-registry.md)
 - [Visits fall behind in a long day (open)](visits-fall-behind-in-a-long-day.md)
 - [A whole double differs from itself with a point (open)](whole-double-differs-from-itself-with-a-point.md)
 - [For three Yjs faults, a report had only hashes (partly open)](yjs-reports-give-no-paths.md)
@@ -130,6 +113,7 @@
 - [A closed connection passes for a node's stop](closed-connection-passes-for-a-nodes-stop.md)
 - [Logs that closed during an outage kept their host's memory](closed-logs-bloat-the-host-during-an-outage.md)
 - [A closed room that had shrunk is refused](closed-room-that-had-shrunk-is-refused.md)
+- [`compare` refused everything with an old cluster file, beside one dead node](compare-fails-with-an-old-file-beside-a-dead-node.md)
 - [`compare` left out rooms whose openings waited in a spool](compare-leaves-out-rooms-that-are-shed.md)
 - [`compare` passed a room whose records a restore of all nodes had lost](compare-passes-a-room-that-a-restore-cut-short.md)
 - [`compare` passed a silent log that had no saved record](compare-passes-a-silent-log-with-no-record.md)
@@ -168,6 +152,7 @@
 - [An erasure waited for ever for damage that no peer could mend](erasure-waits-for-damage-that-no-peer-can-mend.md)
 - [An old excuse on one node outranked a recorder's later calls to the others](excuse-at-a-higher-turn-hides-a-later-call.md)
 - [Nodes that copy an excuse drop a recorder that they have met since](excuse-that-is-learnt-late-outranks-later-calls.md)
+- [`expect` leaves no line in the access log](expect-leaves-no-line-in-the-access-log.md)
 - [A first writer that outlived the takeover was acknowledged and hidden](expired-first-writer-is-acknowledged-and-hidden.md)
 - [A fork at the edge of retention comes and goes](expired-fork-depends-on-who-answers.md)
 - [Once a departed replica had expired, any cut-off server refused every answer about its room](expired-replica-refuses-every-range-while-any-server-is-cut-off.md)
@@ -215,6 +200,7 @@
 - [A killed replica stayed in use, so its split never healed](killed-replica-stays-in-use.md)
 - [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
 - [A last edit before a close refuses a healthy room](last-edit-before-a-close-refuses-a-healthy-room.md)
+- [A room's last visit could leave its marks](last-visit-leaves-an-expired-rooms-marks.md)
 - [A late close passed an unheard run's events for echoes](late-close-passes-twenty-events-for-echoes.md)
 - [A late `end` line hid a live writer](late-end-line-hides-live-writer.md)
 - [A late parent that was applied on a cut-off server was called `skipped`](late-parent-applied-on-a-cut-off-server-is-called-skipped.md)
@@ -240,6 +226,7 @@
 - [Records that only one node took expired, and were then acknowledged](lone-copies-expire-and-are-acknowledged.md)
 - [A reply that was too long stopped a drain, silently](long-head-reply-stops-a-drain.md)
 - [Long read errors in a drain lost records](long-read-errors-in-a-drain-lose-records.md)
+- [A longer retention revived an expired seal](longer-retention-revives-an-expired-seal.md)
 - [A loss beside a removal left no gap](loss-beside-a-removal-leaves-no-gap.md)
 - [A loss in the middle of a drain left no gap](loss-in-a-drain-leaves-no-gap.md)
 - [A lost owner file made a node's data foreign](lost-owner-file-makes-a-nodes-data-foreign.md)
@@ -252,6 +239,7 @@
 - [A named pair got a later culprit beside a cut-off server](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md)
 - [A named pair gets a later culprit beside a lost run](named-pair-gets-a-later-culprit-beside-a-lost-run.md)
 - [A recorder that started on the same machine took a paused one off the roll](neighbour-on-the-spool-folder-excuses-a-paused-recorder.md)
+- [After a new generation, `seal` failed for a dead server with advice that couldn't work](new-generation-strands-a-dead-server.md)
 - [A new server's row was read too late](new-servers-row-is-read-too-late.md)
 - [Newcomer on a cut off server gets agree](newcomer-on-a-cut-off-server-gets-agree.md)
 - [A node's outage filled its disk a retention later](node-outage-fills-its-disk-a-retention-later.md)
@@ -301,6 +289,7 @@
 - [`record` promised for a writer that never waited](record-promises-for-a-writer-that-never-waits.md)
 - [The roll call passed over a recorder that only one node knew](recorder-on-one-nodes-roll-is-not-waited-for.md)
 - [A refill skipped the floor that readers need](refill-skips-the-floor-that-readers-need.md)
+- [A registered server that has loaded no room yet bore on all rooms](registered-server-with-no-room-yet-refuses-all.md)
 - [A load after a restore of all nodes turned a `gap` into `agree`](reload-after-a-restore-of-all-gets-agree.md)
 - [A reload hid a seal from the readers](reload-hides-a-seal-from-the-readers.md)
 - [After `remove --lost`, a live recorder vouched for logs that had lost their tails](remove-lost-lets-bisect-agree-over-lost-records.md)
@@ -395,9 +384,11 @@
 - [With two copies, one dead node stopped rooms while another filled](two-copies-unavailable-during-move.md)
 - [A container excused a paused one that had its host name and spool path](two-disks-pass-for-one-spool-folder.md)
 - [Two recorders that sent one dead spool lost its records](two-senders-of-one-dead-spool-lose-its-records.md)
+- [After an unconfirmed restart, any silent registered server refused rooms that began later](unconfirmed-restart-disables-the-registry.md)
 - [A seal that records had undone came back when a node was lost](undone-seal-comes-back.md)
 - [An undone seal is never listed again](undone-seal-is-never-listed-or-sealed-again.md)
 - [A repeat in a run that no node knew was called a `drift`](unheard-repeat-is-called-drift.md)
+- [An unheard run was refused as `earlier`, with no range](unheard-run-is-refused-as-earlier-with-no-range.md)
 - [An unlisted newcomer on a silent server hides an earlier split](unlisted-newcomer-hides-an-earlier-split.md)
 - [An unnamed replica's gap hid an earlier bad load](unnamed-replicas-gap-hides-an-earlier-bad-load.md)
 - [A registry that nobody could read was taken for empty](unread-registry-is-taken-for-empty.md)
@@ -445,6 +436,7 @@
 - [Recovery passed over a copied block that it couldn't read](recovery-passes-over-an-unreadable-copy.md)
 - [Opening a crowded room's logs again cost by the square of their number](reopening-a-crowded-room-costs-by-the-square.md)
 - [Reopening logs of large events ran the nodes out of memory](reopening-logs-of-large-events-kills-nodes.md)
+- [A hand-off and a crash left a copy that couldn't be read](replayed-import-outlives-what-it-rests-on.md)
 - [Rewriting the marks filled every node's disk in the same second](rewriting-marks-fills-every-disk.md)
 - [An older release started on upgraded data, and threw its records away](rollback-after-crash-drops-saved-records.md)
 - [One rotten block moved a time bound](rotten-block-moves-a-time-bound.md)
@@ -462,6 +454,7 @@
 ## Fixed, tested in `internal/cli/host`
 
 - [Small containers killed nodes and sweepers](small-containers-kill-nodes-and-sweepers.md)
+- [A sweeper died under a limit on its data](sweeper-dies-under-a-data-limit.md)
 
 ## Fixed, tested in `internal/cli`
 
@@ -589,8 +582,10 @@
 - [`rebuild` refused an event that creates a key](rebuild-refuses-a-new-key.md)
 - [`rebuild --since` took a spoilt load after that time as sound](rebuild-since-trusts-a-spoilt-load.md)
 - [`rebuild --since` undid an earlier mend](rebuild-since-undoes-an-earlier-mend.md)
+- [`rebuild` takes a payload that an unheard peer may contradict](rebuild-takes-a-payload-that-an-unheard-peer-may-contradict.md)
 - [`rebuild` took the earlier of two unequal openings](rebuild-takes-the-earlier-of-two-unequal-openings.md)
 - [`rebuild` trusted a snapshot whose bad source had expired](rebuild-trusts-a-snapshot-whose-source-has-expired.md)
+- [`rebuild` trusts the damaged replica's order of members](rebuild-trusts-the-damaged-order-of-members.md)
 - [`record` and `dump --run` printed controls as they were](record-and-dump-print-raw-controls.md)
 - [`record` died of SIGPIPE when its host went](record-dies-of-sigpipe-with-its-host.md)
 - [SIGQUIT killed `record`](record-dies-on-hocuspocus-sigquit.md)
@@ -604,6 +599,7 @@
 - [`bisect` exits 2 if a replica stops at the cut that another's restore claims](restore-that-claims-a-late-parent-is-a-last-word.md)
 - [`bisect` agreed on bounds in the wrong order, and suggested them](reversed-range-agrees-and-bisect-suggests-one.md)
 - [A restore from before a late parent that it claims is held against the state after it](rollback-to-before-a-claimed-parent-blames-a-healthy-replica.md)
+- [A seal drops a snapshot's `from`](seal-drops-a-snapshots-from.md)
 - [Seal turns a lost tail into agree or a later culprit](seal-turns-a-lost-tail-into-agree-or-a-later-culprit.md)
 - [A seal makes a skip of a parent that was on its way](sealed-log-with-a-parent-in-flight-is-called-skipped.md)
 - [A second `end` line closed a log that had lost its last line](second-end-line-closes-a-log-in-doubt.md)
@@ -647,6 +643,10 @@
 - [A whole float was replayed as an int](whole-float-is-replayed-as-an-int.md)
 - [A Yjs document was asked for no check once `record` had restarted](yjs-is-asked-no-check-after-record-restarts.md)
 - [A zero lost its sign in a replay](zero-loses-its-sign-in-a-replay.md)
+
+## Fixed, tested in `internal/cluster/client`
+
+- [A reply that came too late settled a restart](late-reply-settles-a-restart.md)
 
 ## Fixed, tested in `internal/cluster/launch`
 
@@ -704,6 +704,7 @@
 - [An interrupted removal stopped healing](interrupted-removal-stops-healing.md)
 - [An interrupted `replace` later dropped a live node](interrupted-replace-later-drops-a-live-node.md)
 - [A longer retention could miss a quorum of an earlier map](longer-retention-misses-an-earlier-maps-quorum.md)
+- [A longer retention that overflows the disks wasn't refused](longer-retention-that-overflows-is-not-refused.md)
 - [An emptied node voted changes away](node-from-its-secret-votes-changes-away.md)
 - [A running node with a dead disk couldn't be removed](node-with-a-dead-disk-cannot-be-removed.md)
 - [After a restore of the whole cluster, an old file undid later changes](old-file-undoes-changes-after-a-restore.md)
@@ -716,6 +717,7 @@
 - [Revoked credentials outgrew the map](revoked-credentials-outgrow-the-map.md)
 - [`status` said that rooms were taken over before they were](status-says-rooms-are-taken-over-before-they-are.md)
 - [A third zone was never counted until the next move](third-zone-is-never-counted-until-the-next-move.md)
+- [Two additions in a row lost a room's marks](two-adds-in-a-row-lose-a-rooms-marks.md)
 - [An undecided change stops healing](undecided-change-stops-healing.md)
 
 ## Fixed, tested in `internal/cluster/monitor`
@@ -752,9 +754,11 @@
 
 ## Fixed, tested in `internal/debug/calm`
 
+- [An event of a log that had left raised no doubt where it came later](dismissed-log-leaves-no-doubt.md)
 - [An excused log hid a later split of order](excused-log-hides-a-later-order.md)
 - [A replica that was behind an ended log wasn't listed](replica-behind-an-ended-log-is-not-listed.md)
 - [A room past 1,024 logs never streamed again](room-past-1024-logs-never-streams.md)
+- [The stream passed a load of the old state after all replicas had changed alike](stream-passes-a-stale-load-after-a-shared-change.md)
 
 ## Fixed, tested in `internal/debug/casefile`
 
@@ -775,6 +779,7 @@
 ## Fixed, tested in `internal/debug/expected`
 
 - [`members.*.seen` still paged for each member whose name has a dot](expect-pages-for-a-member-whose-name-has-a-dot.md)
+- [`expect` takes a listed path, and matches nothing](expect-takes-a-listed-path-and-matches-nothing.md)
 
 ## Fixed, tested in `internal/debug/inspect`
 
@@ -858,7 +863,9 @@
 - [The masked list showed names that the report masks](masked-list-shows-names-that-the-report-masks.md)
 - [A masked report showed the values of a hash's other place](masked-report-shows-values-of-a-hashs-other-place.md)
 - [Masking would have shown any new field](masking-shows-a-new-field.md)
+- [`--mask-values` shows users' names that are a map's keys](masking-shows-names-that-are-a-maps-keys.md)
 - [A page's case named another culprit than the page](pages-case-names-another-culprit.md)
+- [`serve`'s pages miscounted, and refused their own times](pages-miscount-and-mislead.md)
 - [A pinned address died when a late run arrived](pinned-address-dies-when-a-late-run-arrives.md)
 - [In an outage, "Download the case" said that there is no culprit](refusals-case-says-no-culprit.md)
 - [A second sign-in got a bare 405](second-sign-in-gets-a-bare-405.md)
@@ -878,6 +885,7 @@
 - [Backlogs and proofs held up other rooms' alarms](backlogs-and-proofs-hold-up-alarms.md)
 - [A large post was retried whole after a 400](big-group-is-never-posted-after-a-400.md)
 - [A minute of 403 shattered one page into dozens](brief-4xx-shatters-one-page-into-many.md)
+- [A busy reducer was taken for hung](busy-reducer-is-taken-for-hung.md)
 - [A room that has just grown busy can wait four more seconds for its sweep](busy-room-is-taken-for-quiet.md)
 - [A crashing sweeper held up the healthy one's posts](crash-looping-sweeper-holds-up-the-healthy-ones-posts.md)
 - [A cut-off sweeper fired resolved alerts again](cut-off-sweeper-fires-resolved-alerts-again.md)
@@ -906,6 +914,7 @@
 - [No alert is repeated while its room is swept again](no-alert-is-repeated-while-its-room-is-swept-again.md)
 - [After one answer of 413, every later group is posted split by split](one-413-breaks-up-every-later-group.md)
 - [A new build's own bug paged nobody if it healed behind an expected split](own-bug-of-a-build-heals-unposted.md)
+- [A suspect that pages is listed only as expected](paged-suspect-is-listed-only-as-expected.md)
 - [After a sweeper's pause, `splits` goes on listing entries that are no longer true](paused-sweeper-leaves-stale-entries.md)
 - [A redelivery that mends one replica and splits another is never posted](redelivery-after-a-skip-splits-a-peer-unposted.md)
 - [A sweeper that stops drops the posts of splits that have left a full list](restart-drops-the-posts-that-left-a-full-list.md)
@@ -925,6 +934,7 @@
 - [After a sweeper's restart and then the nodes', `splits` listed nothing](splits-is-empty-after-a-sweepers-and-the-nodes-restart.md)
 - [After a sweeper's pause, the entries of a stand-in that has left stay listed](stale-entries-if-the-stand-in-has-left.md)
 - [A stopped tenant's sweeper's report stayed listed](stopped-tenants-report-stays-listed.md)
+- [A suspect's group matches nothing](suspects-group-matches-nothing.md)
 - [A mistake in a webhook template passes the start, and then no split is ever posted](template-mistake-stops-every-post.md)
 - [A tenant's broken sweeper took splits off the list](tenants-broken-sweeper-takes-splits-off-the-list.md)
 - [A tenant's sweeper swallowed on-call's pages](tenants-sweeper-swallows-the-other-webhooks-pages.md)
@@ -944,6 +954,7 @@
 
 - [A cascade over a damaged key hid a second fault](a-cascade-hides-a-second-fault.md)
 - [A cold key's drift was said to last on a side that was only guessed](a-cold-drift-lasts-on-a-guessed-side.md)
+- [A replica that is loading revives an old split, which hides today's](a-loading-replica-revives-an-old-split.md)
 - [A narrowed answer passed for the whole room's](a-narrowed-answer-passes-for-the-whole.md)
 - [A sound snapshot from the same position convicted a loader](a-sound-twin-convicts-a-loader.md)
 - [A third replica's gap kept an arrived skip unsettled](a-third-replicas-gap-keeps-an-arrived-skip-unsettled.md)
@@ -1066,11 +1077,13 @@
 - [A move with no `from` makes a skip of a late parent that was overwritten](move-that-fits-another-replica-makes-a-late-parent-a-skip.md)
 - [An `order` split is named as a `duplicate` or a skip after a move with no `from` or `except`](move-that-fits-another-replica-makes-an-order-a-duplicate.md)
 - [A move while a parent is late blames the old replica](move-while-a-parent-is-late-blames-the-old-replica.md)
+- [A lasting split and many moves with no `from` take minutes](moves-with-no-from-take-time-by-their-cube.md)
 - [A named pair agreed over a source that was lost](named-pair-agrees-over-a-lost-source.md)
 - [Marks that are made anew drop an expired split](new-marks-drop-an-expired-split.md)
 - [A newer reducer convicted an event that all replicas applied alike](newer-reducer-convicts-an-event-that-all-applied-alike.md)
 - [A Node replica that had moved stayed in use](node-move-keeps-a-mended-split-unhealed.md)
 - [A late log that begins at `"pos":1` convicts a healthy replica](numbered-late-log-convicts-a-healthy-replica.md)
+- [An old hole agrees after a move, or on a page](old-hole-agrees-after-a-move-or-on-a-page.md)
 - [Old incident skips the flush and names a later event](old-incident-skips-the-flush-and-names-a-later-event.md)
 - [An older link refuses a load whose `from` names a check](older-link-refuses-a-load-with-a-checked-from.md)
 - [One deploy swamped the sweeper](one-deploy-swamps-the-sweeper-for-an-hour.md)
@@ -1109,6 +1122,7 @@
 - [A reducer that shares the wrong replica's bug blames a healthy one](reducer-wrong-on-a-rare-operation-blames-the-healthy.md)
 - [A rejected event refused a healthy room of whole states](rejected-event-refuses-a-healthy-whole-room.md)
 - [A reload erases a split of own hashes](reload-erases-an-own-hash-split.md)
+- [A faulty replica that opened its expired log was forgotten, and the room agreed](reopened-faulty-replica-is-forgotten.md)
 - [A room that was mended after its culprit expired pages for ever](repaired-room-pages-for-ever-once-its-culprit-expired.md)
 - [A repeat that all replicas apply was a split after a failover](repeat-that-all-apply-splits-after-any-failover.md)
 - [A repeated batch was blamed on its last event](repeated-batch-is-blamed-on-its-last-event.md)
@@ -1135,9 +1149,12 @@
 - [A seal with a parent in flight gets every later range refused](sealed-hole-refuses-every-later-range.md)
 - [A drifted source's second check convicted its loader](second-check-of-a-drifted-source-convicts-its-loader.md)
 - [A second fault of a whole state is refused as `reducer`](second-fault-of-a-whole-state-is-refused-as-reducer.md)
+- [A second fault on its key took a lasting drift off the list](second-fault-on-its-key-unlists-a-lasting-drift.md)
 - [Two loads in a row with no `from` get an overwritten split `healed: false`](second-reload-with-no-from-keeps-a-split-unhealed.md)
 - [A second repeater hid a duplicate](second-repeater-hides-a-duplicate.md)
+- [A change that all replicas made alike left a row for no split](shared-change-leaves-a-row-for-no-split.md)
 - [A recorder's pause hid the next skip for a minute](short-pause-of-a-recorder-hides-the-next-skip-for-a-minute.md)
+- [A `--since` by position reads every old pause](since-by-position-reads-every-old-pause.md)
 - [`--since` named a skip from before the range, or refused over a key that had healed](since-names-an-earlier-skip-or-refuses-a-healed-key.md)
 - [A skip in a quiet room waited five minutes after a pause](skip-in-a-quiet-room-waits-five-minutes-after-a-pause.md)
 - [A skip just before a move with no `from` is named as the heir's drift](skip-just-before-a-move-is-the-heirs-drift.md)
@@ -1159,6 +1176,7 @@
 - [A replica that can't get past an event had "healed"](stuck-replica-has-healed.md)
 - [The sweeper begins a small room again for ever](sweeper-begins-a-small-room-again-for-ever.md)
 - [A late parent is listed at once while its replica moves](sweeper-lists-a-late-parent-at-once-if-the-replica-is-moving.md)
+- [A sweeper outgrew its memory on large values](sweeper-outgrows-its-memory-on-large-values.md)
 - [Swept and exhaustive answers differ at the edge of retention](swept-and-exhaustive-differ-at-the-edge-of-retention.md)
 - [A swept query reads a whole log for a skipped key](swept-query-reads-the-whole-log-for-a-skip.md)
 - [A swept room forgets its first skips](swept-room-forgets-its-first-skips.md)
@@ -1222,6 +1240,10 @@
 ## Fixed, tested in `internal/format/lines`
 
 - [Three of the input's limits were off at their edges](input-limits-are-off-at-their-edges.md)
+
+## Fixed, tested in `internal/format/pack`
+
+- [A recorder kept a table of keys for every open log](recorder-keeps-a-map-of-keys-for-every-open-log.md)
 
 ## Fixed, tested in `internal/lab/acceptance`
 
@@ -1302,6 +1324,7 @@
 
 - [Another process's look into a spool with no file passed for its owner](a-look-into-a-nameless-spool-passes-for-its-owner.md)
 - [Two decimals that round to one double got `agree`](decimals-that-round-to-one-double-agree.md)
+- [A recorder of v0.6 rounded the exact decimals in a newer one's spool](last-release-rounds-a-spools-exact-decimals.md)
 - [A first-release spool that came after empty runs gave a false `content` split](old-spool-after-empty-runs-is-a-false-content-split.md)
 - [Older nodes rejected a decimal that a new recorder sent again](older-nodes-reject-a-resent-decimal.md)
 - [An older rounding of an opening snapshot is refused](older-rounding-of-an-opening-snapshot-is-refused.md)
@@ -1318,6 +1341,8 @@
 - [`record` that was stopped on a full spool dropped a run untold](record-stopped-on-a-full-spool-drops-a-run-untold.md)
 - [After a broken line, a repeated position made the log pass for up to date](repeat-after-broken-line-vouches.md)
 - [A run that waited for `record` to start was laid after its successor](runs-written-while-record-starts-are-dated-late.md)
+- [A `record` that was stopped in an outage dropped a late run untold](stopped-record-is-excused-over-its-unread-pipe.md)
+- [Acknowledgements that nobody read kept every closed log](unread-acknowledgements-keep-every-closed-log.md)
 - [`record` never vouched for a busy writer of whole pages](writer-of-whole-pages-is-never-vouched-for.md)
 - [A writer that flushed each line passed for one that buffers](writer-that-flushes-each-line-passes-for-buffered.md)
 
@@ -1397,6 +1422,7 @@
 - [A reducer command that holds states and hangs in some rooms stops the sweep of the others](hung-holder-holds-up-other-rooms.md)
 - [A late rejection crashed a reducer on the released package](late-rejection-crashes-the-released-reducer.md)
 - [A moved field blames a healthy whole state](moved-field-blames-a-healthy-whole-state.md)
+- [A reducer command that lingered after its answers failed the query](reducer-that-lingers-fails-the-query.md)
 - [A round integer from 10^21 up reaches the reducer as `1e+21`, and a healthy replica is blamed and paged for](round-long-integer-reaches-the-reducer-as-a-float.md)
 - [A reducer command that takes a few seconds to start is started again for every event, so nothing is listed and `bisect` doesn't finish](slow-starting-reducer-gets-a-process-per-event.md)
 - [A command that doesn't flush costs ten seconds after each long answer](unflushed-reducer-waits-ten-seconds-after-a-long-answer.md)
@@ -1411,8 +1437,11 @@
 - [A cancelled commit passed for replicated](cancelled-commit-passes-for-replicated.md)
 - [In an upgrade, a crash of the database left recorders of v0.6 with no registry](crash-leaves-old-recorders-no-registry.md)
 - [A failover kept the registry's generation](failover-keeps-the-registrys-generation.md)
+- [A failover to a standby whose table was still logged kept the generation](failover-to-a-still-logged-standby-keeps-the-generation.md)
 - [An old recorder vouched for a lost generation](old-recorder-vouches-for-a-lost-generation.md)
 - [The registry kept a useless connection, or never made one](registry-keeps-a-useless-connection.md)
+- [A registry that was restored from a dump kept its generation](restored-dump-keeps-the-generation.md)
+- [An upgrade left a silent registry](upgrade-leaves-a-silent-registry.md)
 
 ## Fixed, tested in `tools/faultcheck`
 
@@ -1439,6 +1468,7 @@
 - [A Node server's crash lost a whole run, and its room agreed](crashed-node-server-loses-a-reload-and-the-room-agrees.md)
 - [A Date beside a text like it split a healthy room](date-beside-an-iso-text-splits-a-healthy-room.md)
 - [A `Date` under one key spoiled the replay of texts under another](date-in-one-field-spoils-replay-of-texts.md)
+- [A healthy room that used `Deferred` got an `order` split](deferred-event-gets-a-healthy-room-an-order-split.md)
 - [A deferred event that nobody tried again got a healthy replica blamed for a skip](deferred-event-that-all-give-up-is-called-a-skip.md)
 - [A deferred event's id couldn't be used again after a reload or a resync](deferred-id-used-after-a-reload-refuses-the-room.md)
 - [`diff` showed a false difference where keys depend on the state](diff-invents-a-difference-where-keys-depend-on-the-state.md)
@@ -1447,6 +1477,7 @@
 - [Each opening and close costs the nodes by all the log's earlier runs](each-load-costs-the-nodes-by-all-earlier-ones.md)
 - [Which of several like drifts own hashes echo depends on where cuts meet](echo-of-like-drifts-hangs-on-where-cuts-meet.md)
 - [`setMembers([])` cost a healthy room its verdict](empty-list-of-members-costs-a-healthy-room-its-verdict.md)
+- [Equal objects cost a room its verdict, if its reducer changed a `structuredClone`](equal-objects-in-plain-json-cost-the-verdict.md)
 - [An event that one build rejected left a split room that got `agree`](event-rejected-by-one-build-gets-agree.md)
 - [An event that all replicas rejected got a healthy one named](event-that-all-reject-blames-a-healthy-replica.md)
 - [An event that all replicas rejected cost a split its verdict](event-that-all-reject-hides-an-order-split.md)
@@ -1480,12 +1511,15 @@
 - [Without leave to start a worker, each large line killed `record`](no-worker-permission-kills-record-at-each-large-line.md)
 - [A close left out its last check, and a drifted room agreed](node-close-drops-its-last-check-untold.md)
 - [A Node server wasn't told of a gap that `record` made](node-hears-of-no-gap-that-record-makes.md)
+- [A reducer that went by `===` got a sound replica blamed](node-identity-blames-a-sound-replica.md)
 - [Class instances and dates made every event a gap](node-instances-and-dates-leave-gaps.md)
 - [After one nested event, a room was refused for good](node-nested-event-refuses-the-room-for-good.md)
 - [A number as a key got a healthy replica blamed](node-number-as-key-blames-a-healthy-replica.md)
 - [A closed run died with `record`, and its room agreed](node-package-drops-a-closed-run-when-record-dies.md)
+- [Five more Node values replayed otherwise with no doubt](node-replay-is-sure-of-values-that-json-changed.md)
 - [A Node replay of a Date blamed a healthy replica](node-replay-of-a-date-blames-a-healthy-replica.md)
 - [A Set was recorded as `{}` and Infinity as absent, so a healthy replica was blamed](node-set-or-infinity-is-recorded-as-another-value.md)
+- [A replay gave one object's `undefined` field to all objects like it](node-undefined-field-spreads-to-its-like.md)
 - [A node with no pod paged nobody](node-with-no-pod-is-never-paged.md)
 - [An object that one value held twice got a sound replica blamed](object-held-twice-in-one-key-blames-a-sound-replica.md)
 - [An object with no prototype got a sound replica blamed](object-with-no-prototype-blames-a-sound-replica.md)
@@ -1494,12 +1528,14 @@
 - [One dropped line left every log open at a Node server's stop](one-old-drop-leaves-every-log-open-at-shutdown.md)
 - [One `record` that held half a line got other servers' rooms refused](one-stuck-recorder-refuses-other-servers-rooms.md)
 - [One Yjs document broke the recorder's close](one-yjs-document-breaks-the-recorders-close.md)
+- [A healthy room was refused if its reducer read an optional field of an instance](optional-field-of-an-instance-refuses-a-healthy-room.md)
 - [An order was named at an end that an unlinked restore went on from](order-at-an-end-that-an-unlinked-restore-continues.md)
 - [A page names a skip, though the parent came later in records that are lost](page-calls-a-lost-late-parent-skipped.md)
 - [Pages that misled a new reader](pages-that-misled-a-new-reader.md)
 - [A pair agreed while a resync's source was unsent](pair-agrees-while-a-resyncs-source-is-unsent.md)
 - [A plain culprit on a large key took minutes](plain-culprit-on-a-large-key-takes-minutes.md)
 - [A class with a private method made its values gaps](private-method-makes-a-value-a-gap.md)
+- [`rebuild` dropped an event that the fixed reducer defers](rebuild-drops-an-event-that-the-fix-defers.md)
 - [`recorder.close()` closed logs with no last check](recorder-close-skips-the-last-check.md)
 - [One failed write to Redis killed the manual's Hocuspocus server](redis-error-kills-the-guides-server.md)
 - [The reducer was given no state at all](reducer-is-given-null-for-a-whole-state-that-has-expired.md)
@@ -1510,6 +1546,7 @@
 - [A healthy Redux room got `misapplied` if a member was `null`](redux-null-member-blames-a-sound-replica.md)
 - [One `Date` in a Redux collection made a guess of all its events](redux-one-date-blinds-its-whole-collection.md)
 - [An `ImmutableLog` kept a copy of the state for each rejected event](redux-rejections-each-keep-a-copy-of-the-state.md)
+- [A Redux replay had the state's upper fields in the order of `keys`](redux-replay-orders-fields-as-keys-lists-them.md)
 - [Three slow Redux events left gaps in every room with a `null` member](redux-slow-events-leave-gaps-in-every-room-for-good.md)
 - [A Redux event that summed a collection's members got a sound replica blamed](redux-sum-over-members-blames-a-sound-replica.md)
 - [`ImmutableLog` hung its server, on a reducer that always ends](redux-trial-run-hangs-the-server.md)
