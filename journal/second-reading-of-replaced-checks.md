@@ -186,7 +186,7 @@ A model that wrote none of them read every change to an existing test, checker o
 
 | Check | What it lets through |
 | --- | --- |
-| The stream's audit, in a room with a listed split | It compares neither healing nor `Unexplained`, and can't tell two drifts of one key on one replica apart. Such rooms used to stay out of the stream. With the doubt for a damaged key that is equal again taken out, package `calm` and the audit amid lost servers (6 rooms a scenario) both pass. Only the visit each minute would then show the healing. |
+| The stream's audit, in a room with a listed split | It compares neither healing nor `Unexplained`, and can't tell two drifts of one key on one replica apart. Such rooms used to stay out of the stream. With the doubt for a damaged key that is equal again taken out, package `calm` and the audit amid lost servers (6 rooms a scenario) both pass. Only the visit each minute would then show the healing. It [now compares healing](#the-changes-after-24e25f30). |
 | `TestALogThatIsOnlyBehindIsWaitedForLonger` | The rule changed with it. A log that is behind now gets the extra minute if one other log has passed through its values, where all had to. The old order, which wanted no extra wait, is gone. Giving every such log the minute fails this test, but not that audit. |
 | The day's listings, with a retention | A fault that is older than the retention may leave the list, healed or not, and counts as it was first listed. Nothing checks that it stayed until it expired, or that its incident is kept. This also holds for shards, where it used to be a miss. |
 | The day's leads | In an old room a lead may name any earlier split, even one before `--since`. It must be true of that split, and the refusal is a miss either way. |
@@ -224,3 +224,68 @@ Old rooms are new load, and ease no other room's. They get no storm, resync only
 | `"keys": null` for `[]`, for a bad load that names no key | No: 65d38bec had `keyFoundAs` return nil. It is mended, with a test. |
 | One refusal among silent recorders has a lead and other missing ranges | Not traced. It may be timing. |
 | 146 answers of the pinned rooms | Mostly other questions: the test draws a number for each mark that it may drop, so other marks shift all later draws. Without that draw 24 of 1,402 differ. Twenty are listings, three lack the note on a reducer of another name, and one refusal isn't given. Those weren't traced. Both sides pass the judge. |
+
+## The changes after 24e25f30
+
+A model that wrote none of them read every change to an existing test, checker or load, up to 884b058f. A verdict rests on reading unless it names a sabotage. The checks that this reader wrote have had no second reader.
+
+### Two judges
+
+**The fleet's judge was wrong.** It graded `wrong` an answer under `--since T` that named a real, healed dispute from 18 s before T. A paused replica had applied that event after T, at position 6,418 of a range that began at 5,070. The contract's point 3 hides no record whose time lies in the range, so the answer is true.
+
+The judge now notes when each replica applies a fault's event, also after the fault has ended. It accepts an earlier split only if one of those times lies between T and the answer. That is `right` only in a healthy room, if it is called healed and all logs were compared to their ends. Otherwise it is at best `vague`, which is a miss. Nine forged answers are still `wrong`, among them the same one with all its records before T. No day has been run with this judge.
+
+**The judge of real states was too easy.** It accepted `agree` over a hole of any age, if the replica applied the event after a restore. It now rejects that once the lineage had gone on for 10 s before a rollback: for the room, a page and `--until`, and across a restart. With [the product's fix](bugs/old-hole-agrees-after-a-move-or-on-a-page.md) taken out, it objects to the answer that a test had pinned. It demands nothing of such a hole under `--since`, expiry or a gap.
+
+### Looser, and tightened
+
+| Check | What it let through | Now |
+| --- | --- | --- |
+| The stream's audit | It compared no healing. | A split that has healed or come back since the last visit must have raised a doubt. With the doubt for a key that is equal again taken out, 8 of 40 new rooms fail. The older scenarios still pass with that sabotage. |
+| The registry's tests of failovers | Only a deleted test had a recorder that outlasts one. The others ask one that has just started. | `TestARecorderThatOutlastsAFailoverMeetsANewcomersGeneration` fails if a recorder keeps the generation that it first met. |
+| `TestDraftsAreSpelledOutOnlyWhileThereIsRoomToSpare` | A threshold of zero, or any below a quarter of the cores | It tries a 17th and a 15th, and fails with zero. |
+| `RetainedSince`, for a registry's rows | No test asked it of a row. | `TestALongerRetentionRevivesNoRowWhoseRunMayBeForgotten` fails with the plain retention. |
+
+The audit's first form failed in 2 of 1,200 sound rooms. In one, the faulty replica fell silent and the members dropped it, which no block says. In the other, the stream waited for a third log that was only behind. The visit each minute shows both healings, so the audit leaves those two cases out.
+
+### New tests, each seen to fail without its fix
+
+| Fix | Sabotage |
+| --- | --- |
+| A retention that overflows | No statuses are asked for; the inflow isn't counted. |
+| `inflow_bytes` | It stays zero; it is given at once. |
+| The threshold of spelling | It is half of the cores. |
+| An idle node's lost short record | The node spells no draft out. |
+| `StandAlone` | It gives no value; the merge doesn't call it. |
+| `RetainedSince` | It ignores the lengthening; the next map drops that; a head doesn't ask it. |
+
+### As strict, or stricter
+
+| Check | Why |
+| --- | --- |
+| `TestAHoleBetweenTwoLivesOfOneReplicaHasOneAnswerAtEveryPace` | Its pinned `agree` was the bug. The judge now demands the change by itself. |
+| `TestAnIndexThatCannotWriteItsManifestStillServes`, deleted | It called Pebble's logger by hand. Its successor fails four real operations, and still demands a write, a read and a walk. |
+| `TestALongerRetentionRevivesNoExpiredSeal` | `editAsAdmin` calls `Follow`, as every real change does. Below level 4 no map keeps a lengthening. |
+| `Lengthened`, among the derived fields | Only `Follow` sets it, and only with a change of the retention, which is logged. |
+| `TestAClusterThatUsesBundlesUpgrades` | The two lines used a flag that is gone. It still saves and reads back at level 4. |
+| The other tests of generations | "Doesn't continue" is stricter than "differs". A role now does with fewer rights. The other deleted tests were of a table that is no longer renewed, or have successors in `lives_test.go`. |
+| Two tests that wanted `earlier` beside a silent server | `unflushed` names the place, as point 21 demands. |
+| `rebuild` beside a silent peer | The old room must now be refused, and one with a third replica keeps the old demand. |
+| `--since` past a restore from a lost tail | It now agrees, on equal states. The whole range, a bound at the restore and a spoilt twin are refused. |
+| The Node packages' open bugs | Each part that was fixed is a plain test, and the rest keeps its mark. |
+| `TestAReducerThatHangsHoldsUpNoOtherRoomsBlocks` | Its reducer now hangs only on the events that cross. A trace shows that it was given no others. |
+| The tests of two fixes that were undone: adding nodes while others fill, and going on beside a hung batch | Both bugs are open again. New tests pin what the fixes broke. |
+| The tests of frozen files | They only gain the set `v11`. |
+
+### Still looser
+
+| Check | What it lets through |
+| --- | --- |
+| The node's rig, and the fault simulation | They keep drafts short, so their load is as it was. The default of an idle node is met by six schedules, one test of the rig, and all tests on real processes. Those in turn now meet few short blocks. No fault test has a node that changes between the two. In one run of the rig's tests with idle nodes, 700 passed and 18 were skipped. The one that failed counts reads of short blocks. |
+| Three tests of a bad load | Each gives an idle peer a check, without which the loader is no longer named. That is an easier load, and right: a test shows the twin past. |
+| `tools/faultcheck`, with a registry | One idle recorder now outlasts the reading back, so it no longer meets the refusal when nobody can read the registry. A test of the Node package pins that. |
+| `admin set --retention` | No test shows that the command asks whether a disk would overflow. Only the rule is tested. |
+| The stream's audit | It compares no healing that is unknown or beside a silent log, nor `Unexplained` beside a split. |
+| The benchmark of a store's day | Its store now has memory in proportion to the day's rate, so runs from before and after may differ by that. |
+
+One room of the campaign, beyond those that CI runs, gets a needless refusal, as it did at 24e25f30: seed 13 of `parents_that_come_late_among_lives`. It wasn't traced.
