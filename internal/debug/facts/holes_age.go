@@ -106,7 +106,9 @@ func (f *Facts) ReplacedWithAnOldHole(skip *judge.Split, incident *judge.Inciden
 			return nil, err
 		}
 		for _, life := range replaced {
-			if lasted, err := scope.SeemsToLast(skip.Shown(), life); lasted || err != nil {
+			if shown := skip.Shown(); e.Life.Through(e.Pos, shown) && !life.Through(life.End, shown) {
+				continue // its lineage left before the hole
+			} else if lasted, err := scope.SeemsToLast(shown, life); lasted || err != nil {
 				return life, err
 			}
 		}

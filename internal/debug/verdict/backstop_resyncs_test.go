@@ -129,6 +129,31 @@ func TestAHoleIsTimedAlongItsLineageForEveryQuestion(t *testing.T) {
 	}
 }
 
+// Replica a has a hole for one step, and then resyncs twice from b, which joined long before.
+func TestAHoleIsNotTimedAlongALineageThatLeftBeforeIt(t *testing.T) {
+	for reopensFor, want := range map[int]string{0: "agree", 15: "undecided"} {
+		p, a, b := newPlay()
+		openEmpty(a)
+		a.makeAs("kim", "n+1")
+		b.loads(a.frozen(), len(a.records))
+		for range 15 {
+			b.apply(a.makeAs("kim", "n+1"))
+		}
+		stored := b.frozen()
+		events := []deed{b.makeAs("kim", "k+1"), b.makeAs("kim", "n+1")}
+		a.apply(events[1])
+		a.loads(stored, len(stored.records))
+		for i := range reopensFor {
+			a.apply(events[i+1])
+			events = append(events, b.makeAs("kim", "n+1"))
+		}
+		a.loads(stored, len(stored.records))
+		a.apply(events...)
+		p.spaceOut(time.Second)
+		p.want(t, want)
+	}
+}
+
 func TestOwnHashesAreComparedOnceASkipHasExpired(t *testing.T) {
 	p, a, b := newPlay()
 	a.make("k=1")
