@@ -31,6 +31,6 @@ These were weighed, and only the last was built.
 - A clean restart now has each recorder begin a new session, and warn. Until it has reached the nodes its loads wait for them, so they fail if the database restarts while it is cut off.
 - A role that may not use the third table needs a seal after each restart.
 - A crash of one backend no longer begins a generation, since the server lives on and has lost no commit.
-- Each call no longer reads the control file. Each recorder makes one more statement for each life.
+- Each call no longer reads the control file. Each recorder makes one more statement for each life, and [for each reading of all rows](bugs/clean-restart-after-a-backends-crash-needs-a-seal.md).
 
 A machine that is resumed from a snapshot of its memory has no new start, and isn't noticed.

@@ -39,7 +39,10 @@ CREATE UNLOGGED TABLE IF NOT EXISTS splitpoint_lives (
 var errOtherLife = errors.New("the database has restarted during the call")
 
 // life is a generation, and what recorders are told of it.
-type life struct{ name, told string }
+type life struct {
+	name, told string
+	isNoted    bool // in splitpoint_lives
+}
 
 // describe returns a generation with those that it continues. It asks the database once for each.
 func (r *Registry) describe(ctx context.Context, conn *sql.Conn, name, first string) (string, error) {
@@ -63,10 +66,18 @@ func (r *Registry) describe(ctx context.Context, conn *sql.Conn, name, first str
 		})
 	}
 	// A role with only the rights that v0.6 asked for proves no restart clean.
-	if err := withTables(ctx, conn, livesTable, read); err != nil && !hasState(err, insufficientPrivilege) {
+	err := withTables(ctx, conn, livesTable, read)
+	if err != nil && !hasState(err, insufficientPrivilege) {
 		return "", fmt.Errorf("splitpoint_lives: %w", err)
 	}
 	told += recorder.Continues + first
-	r.life.Store(&life{name, told})
+	r.life.Store(&life{name, told, err == nil})
 	return told, nil
+}
+
+// noteAgain is for the recovery from one backend's crash, which empties the table of lives and begins none. A failure costs a seal at most.
+func (r *Registry) noteAgain(ctx context.Context) {
+	if last := r.life.Load(); last != nil && last.isNoted {
+		_, _ = r.db.ExecContext(ctx, noteLife)
+	}
 }

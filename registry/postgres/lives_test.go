@@ -83,3 +83,17 @@ func TestTheLastReleaseKeepsItsRegistryThroughACrashAndIsAnsweredFor(t *testing.
 	Equal(t, "its generation after a crash", asTheLastReleaseReads(t, server), itsName)
 	Equal(t, "whether a newer recorder answers for it then", continues(metAnew(t, server), itsName), true)
 }
+
+// A backend's crash has the server recover within its life, which empties each unlogged table.
+func TestACleanRestartContinuesALifeInWhichABackendCrashed(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	running := postgres.New(server.Open())
+	before := generationOf(t, running)
+	Must(server.Open().ExecContext(t.Context(), "TRUNCATE splitpoint_lives"))
+	_, _, err := running.List(t.Context(), "")
+	Check(err)
+	server.Stop()
+	server.Restart()
+	Equal(t, "whether it is continued", continues(metAnew(t, server), before), true)
+}
