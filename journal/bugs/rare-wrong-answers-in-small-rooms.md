@@ -120,5 +120,6 @@ Before those two, 16,100 rooms from seed 250000001 had three failures, so there 
 | 220000252, 230000078 | In a late capture, `behind` counts too few events: it leaves out one that a replica may have had before its log began, or that only a member with no record holds. |
 | 230000826 | While a snapshot's source has sent nothing, the sweeper links it to a replica with a garbled payload, and lists a drift on no replica. The two do differ. |
 | 250000236, 250000383 | A page of two equal states names a drift on no replica at a load, which faithfully copied a drift that the other state has too. Only a third lineage shows that. Doubting it where a snapshot has rival sources changed nothing, since these have none. It would take a pass over the whole room for each page about a bad load. |
+| 3, merged | A snapshot with no `from` brings a late parent, and the replica then applies an event again. The listed skip's healing is unknown, so a healthy room's alert fires. `MayLiveOn` clears such a snapshot only by its source, or by a peer that ends equal to it. The specimen has neither, since no other log holds one of its events. |
 
 In the first row no count is right in every past, since a log with no opening restore may have had those events or not. The report would have to say "at least".

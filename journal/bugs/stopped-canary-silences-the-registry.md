@@ -8,4 +8,8 @@
 
 **Why it stays.** Another new server may have a row that no node has read. An old recorder's reading doesn't say whether the database has lost it since, and to take its word [gave a false `agree`](old-recorder-vouches-for-a-lost-generation.md).
 
-**Test.** `TestOpenBugACanaryThatEndsLeavesTheOlderFleetItsAnswers` is expected to fail.
+**Tried.** An old recorder's reading counted for the generation only while the roll had no newer recorder, and no other generation. The tester's script then agreed. Rooms were still refused after a failover, if the nodes had heard the lost row's server or the next generation.
+
+But the nodes see just the same if the canary ends, a new server that no node hears writes a row, and a failover loses it. So any rule that agrees after the canary agrees there too, unless the operator has run the `UPDATE` that v0.6 asks for. A fleet that never had a canary runs that risk already, and so does one that seals. The refusal was kept, so that an operator chooses it. Step 7 of the upgrade says so.
+
+**Tests.** `TestOpenBugACanaryThatEndsLeavesTheOlderFleetItsAnswers` is expected to fail. `TestAnOlderFleetHidesNoRowThatIsLostAfterACanary` is its twin.

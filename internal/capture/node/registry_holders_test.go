@@ -166,3 +166,23 @@ func TestOpenBugACanaryThatEndsLeavesTheOlderFleetItsAnswers(t *testing.T) {
 		p.expectBare("after it", "agree")
 	})
 }
+
+// The nodes see the same as in the last test.
+func TestAnOlderFleetHidesNoRowThatIsLostAfterACanary(t *testing.T) {
+	withProduct(t, func(p *product) {
+		old := asTheLastRelease{p.table, p.table.Generation()}
+		p.table.Restart()
+		snapshot := p.closeRoom(p.hostWith(recorder.Options{Name: "home", Registry: old}))
+		canary := p.host("canary")
+		time.Sleep(5 * time.Second)
+		Check(canary.Close(p.soon()))
+		p.cut("away", "*")
+		away := p.quietHost("away")
+		p.load(away, "a", snapshot).apply(2, 0)
+		p.load(away, "b", snapshot).apply(2, 50)
+		p.table.FailOver()
+		crash(away)
+		time.Sleep(15 * time.Second)
+		p.expectBare("after the failover", "refused")
+	})
+}
