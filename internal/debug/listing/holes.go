@@ -52,6 +52,11 @@ func (r *lister) sortOutHoles(current []*finding.Finding) (kept, unheard []*find
 			}
 		}
 		old := now.Sub(h.Since) >= facts.HoleGrace
+		if old && !h.Lasted && r.readToItsEnd(log) {
+			if log, err = r.liveHeirOf(log); err != nil {
+				return nil, nil, err
+			}
+		}
 		if old && h.Through.Pos == 0 && log.Tail == source.Live {
 			if _, asked := fresh[log.Replica]; !asked {
 				head, err := r.FreshHead([]string{log.Replica})
@@ -119,6 +124,19 @@ func (r *lister) openLogOf(found *finding.Finding) (_ *timeline.Log, shown histo
 		}
 	}
 	return nil, shown, nil
+}
+
+// liveHeirOf returns a live log in which the replica of one that has ended may go on, or else that one. It may yet bring the event.
+func (r *lister) liveHeirOf(log *timeline.Log) (*timeline.Log, error) {
+	last := r.Extent.At(history.Place{Replica: log.Replica, Pos: log.End})
+	if last == nil {
+		return log, nil
+	}
+	logs, err := r.Sequel().Logs(last)
+	if i := slices.IndexFunc(logs, func(l *timeline.Log) bool { return l.Tail == source.Live }); i >= 0 {
+		return logs[i], err
+	}
+	return log, err
 }
 
 // readToItsEnd reports whether a log has ended, and the pass has had all of it. The head may be the newer of the two.

@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/visit"
+	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -132,6 +134,47 @@ type flushing struct {
 func (f flushing) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
 	f.flush()
 	return f.Head(ctx, room)
+}
+
+// Replica b closes with a hole, and goes on as c.
+func TestAMovedHoleIsListedOnlyOnItsHeirsWord(t *testing.T) {
+	for unsent, want := range map[string]int{"p:2 x+1": 0, "p:4 y+1": 1, "": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(skipOnB)
+			hole := `{"room":%q,"replica":"c","pos":1,"restore":{"cut":{"p":3},"except":[["p:2","p:2"]],"state":{"x":1,"y":1},"from":{"replica":"b","pos":2}}}`
+			Check(w.Append(room, "c", Must(new(lines.Parser).Parse(fmt.Appendf(nil, hole, room))).Record))
+			w.now["c"] = &moment{1, w.now["b"].state, w.now["b"].cut}
+			w.SetTail(room, "c", source.Live)
+			s := w.sweeper(holdingBack{distant{world: w}, "c", sync.OnceFunc(func() {
+				if unsent != "" {
+					w.play("c", unsent)
+					w.SetTail(room, "c", source.Live)
+				}
+			})})
+			var swept visit.Swept
+			for range 6 {
+				if swept = Must(s.Sweep(t.Context(), room)); len(swept.Splits) > want {
+					t.Fatalf("a skip is listed, while c holds %q", unsent)
+				}
+				time.Sleep(4 * time.Second)
+			}
+			Equal(t, "splits, once c has sent "+unsent, len(swept.Splits), want)
+		})
+	}
+}
+
+// holdingBack is a cluster to which one replica's recorder sends only once it is asked.
+type holdingBack struct {
+	distant
+	replica string
+	flush   func()
+}
+
+func (h holdingBack) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
+	if slices.Contains(replicas, h.replica) {
+		h.flush()
+	}
+	return h.Head(ctx, room)
 }
 
 // Replica b has loaded what a's repeat leaves, or has spoiled a sound snapshot. Only a's recorder can say which.
