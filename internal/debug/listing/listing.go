@@ -280,11 +280,22 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 	if stranger || r.Extent.IsDeserted() || slices.ContainsFunc(l.Splits, func(c *report.Culprit) bool { return c.Healed == report.Unhealed }) {
 		return nil
 	}
+	if !slices.ContainsFunc(l.Splits, func(c *report.Culprit) bool { return c.Healed != report.Healed }) {
+		unnamed = slices.Concat(unnamed, r.lastingWithNoRow(current))
+	}
 	if i := slices.IndexFunc(unnamed, r.provesDifference); i >= 0 {
 		l.Unexplained = r.describeDifference(unnamed[i])
 		return r.SeekLuckIn(unnamed[i])
 	}
 	return nil
+}
+
+// lastingWithNoRow returns the later splits of incidents that are proved to last. Their first ones' rows may say that they have healed.
+func (r *lister) lastingWithNoRow(current []*finding.Finding) []*finding.Finding {
+	return slices.DeleteFunc(slices.Clone(current), func(found *finding.Finding) bool {
+		return r.Damage.SeemsHealed(found) || r.listed.named[found.ListedAs()] != nil ||
+			r.Healer.Healing(found) != report.Unhealed || r.leavesOnlyWhatIsExpected(found.Named())
+	})
 }
 
 // firstsOf returns an incident's first split that can be named. The judge gives a stretch's drifts and repeats after

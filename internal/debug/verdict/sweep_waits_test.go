@@ -10,6 +10,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
@@ -210,4 +211,27 @@ func TestADriftFromAGuessedSourceIsListedOnlyOnThatOnesWord(t *testing.T) {
 			Equal(t, "whether they are said to differ if "+name, swept.Unexplained != "", c.tail == source.Silent)
 		})
 	}
+}
+
+func TestARollbackPastAMendedDriftLeavesNoRoomListedAsHealed(t *testing.T) {
+	w := newWorld("a: check, p:1 x+1, check, secretly x+99, p:2 y+1, check\nb: check, p:1 x+1, check, p:2 y+1, check")
+	s := w.sweeper(w)
+	isOpen := func() bool {
+		w.SetTail(room, "a", source.Live)
+		w.SetTail(room, "b", source.Live)
+		swept := sweep(t, s)
+		return swept.Unexplained != "" || slices.ContainsFunc(swept.Splits, func(c *report.Culprit) bool { return c.Healed != report.Healed })
+	}
+	play := func(replica string, steps ...string) {
+		for _, step := range steps {
+			w.play(replica, step)
+		}
+	}
+	Equal(t, "open after the drift", isOpen(), true)
+	play("a", "secretly x+100", "p:3 y+1", "check")
+	play("b", "secretly x+199", "p:3 y+1", "check")
+	Equal(t, "open once both have a third value", isOpen(), false)
+	play("a", "p:4 y+1", "check")
+	play("b", "from b:3", "p:2 y+1", "p:3 y+1", "p:4 y+1", "check")
+	Equal(t, "open after the rollback", isOpen(), true)
 }
