@@ -56,7 +56,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - Once a room's start is out of view, the judge of real states accepts any refusal as `expired` or `earlier`, unless the room is sound or all its faults are plainly in view. [Some narrower allowances](real-states.md#which-allowances-are-still-needed) have no twin rooms either.
 - That allowance and the others are [bounded by forged reports](rooms-with-habits.md#the-judge). Under `--until` most forged answers still pass.
 - It doesn't time a hole that an early listing posts.
-- `checkSilence` accepts a refusal with no place under `missing`, where an origin with no log points to a newcomer. `runsOfStrangers` gives none.
 - With its default flags `tools/faultcheck` always has a recorder cut off, so it demands a closed room's verdict during faults only with `--cut-off 0`.
 
 ## From the closing runs
@@ -96,9 +95,8 @@ None of these was traced.
 The machine was very busy, so times say little.
 
 - With 25 s of retention and after faults, `serve` took 32 to 38 s on a healthy room of 1,108 ended logs, and refused it as `expired`. With late runs, two questions took over 40 s, and three recorders' closes timed out.
-- In one of two runs of `faultcheck`'s `deploys`, a drift in a room with no `from` was found, and was then neither listed nor failing. One of its logs was unflushed.
 - The fleet's judge takes a room for healthy from the moment that it has healed. But a paused replica may apply the old split's event later, and `--since` then rightly names that. It graded three such answers as wrong.
-- `each-fault` ran twice, unchanged, on five shared cores. Nothing was lost, wrong or listed late. The first run failed on [a bug of `compare`](bugs/compare-fails-with-an-old-file-beside-a-dead-node.md). The second failed on one refusal, in a room that was 0.3 s old: "nothing says who the room's replicas are", beside silent recorders. That names no missing range, and the judge called it untrue.
+- `each-fault` ran twice, unchanged, on five shared cores. Nothing was lost, wrong or listed late. The first run failed on [a bug of `compare`](bugs/compare-fails-with-an-old-file-beside-a-dead-node.md). The second failed on [a refusal with no range](bugs/refusal-for-an-unnamed-replica-has-no-range.md).
 - Two planted splits in rooms of hundreds of runs were missing from the last `splits`.
 - With tiny strides between marks, two rooms in 5,600 questions had `healed: null` when swept, and true or false with `--exhaustive`. With no `from`, `splits` sometimes says `healed: true` where `bisect` says `null`, and some listed drifts later lose their keys.
 - With a payload split of three against two, neither side can be rebuilt.
@@ -107,7 +105,7 @@ The machine was very busy, so times say little.
 
 ## From the work on overloads
 
-- In one run of `faultcheck`'s `deploys`, beside a dead node, seven questions were refused within 6 s for two silent recorders, just as the load closed its servers. By reading, a recorder that stops without closing its logs, as `record` does, vouches no more until it has left the roll.
+- By reading, a recorder that stops without closing its logs, as `record` does, vouches no more until it has left the roll.
 - For a minute after nodes were added in an overload, each turned down about a tenth of its short records as unfounded.
 
 ## From the testers of the frozen formats' changes

@@ -13,6 +13,6 @@ The schedule ran unchanged on five shared cores, once before and once after:
 | Before | 1: a skip's room was listed as differing after 31 s | 0 | 0 |
 | After | 0 | 7 | 0 |
 
-**What is open.** One run doesn't show that the lateness is gone, and the schedule still fails. Its refusals came within six seconds, for two silent recorders, while a node was dead and the fleet was about to close its servers. Why those missed the roll call isn't traced.
+**What is open.** One run doesn't show that the lateness is gone, and the schedule still fails. Its refusals came within six seconds, for two silent recorders, while a node was dead and the fleet was about to close its servers. [Those had stalled](stalled-recorder-is-given-up-within-the-lag.md), before any close.
 
 **Test.** `TestSplitsAreListedInTimeThroughDeploys` runs that schedule, and is expected to fail.

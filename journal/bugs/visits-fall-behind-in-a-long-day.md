@@ -16,7 +16,7 @@
 | --- | --- |
 | 3 | A load with no `from` that changed its snapshot. The room is listed as differing for no known reason, and `bisect` refuses it too. The day counts that as unlisted. |
 | 1 | A skip in a run whose recorders were up to 150 s behind. `bisect` names it from the export, so it was probably only late. |
-| 1 | A drift in a room with no `from`, which was found and later left the list. It wasn't kept, and may be a real miss. |
+| 1 | A drift in a room with no `from`, which was found and later left the list. It wasn't kept. [A healed drift can do that](early-snapshot-takes-a-healed-drift-off-the-list.md) while a log lags. |
 
 **What the visits read.** In a day of 360 rooms with no stream, six of them old, each read was counted by its caller. Of 13.2 million records, for 2.7 million new ones:
 

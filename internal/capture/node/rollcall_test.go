@@ -241,3 +241,37 @@ func TestAnExcuseDoesWithoutOneZoneOfThree(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenBugARecorderThatStallsForLessThanTheLagCostsNoAnswer(t *testing.T) {
+	OpenBug(t, "stalled-recorder-is-given-up-within-the-lag")
+	withCluster(t, 3, func(r *rig) {
+		home, stalled := r.recorder("home"), r.recorder("stalled")
+		addOne(Must(stalled.Log("other", "a")), 1, 1)
+		loadNew(home, "a", "b")
+		Check(home.Close(r.soon()))
+		r.flush(stalled)
+		r.cut("stalled", "*")
+		defer time.AfterFunc(5*time.Second, r.heal).Stop()
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}
+
+func TestRecordersThatCloseBesideADeadNodeAnswerTheRoll(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		var recorders []*recorder.Recorder
+		for _, name := range []string{"a", "b", "c"} {
+			rec := r.recorder(name)
+			addOne(Must(rec.Log("r", name)), 1, 1)
+			recorders = append(recorders, rec)
+		}
+		r.flush(recorders...)
+		r.kill(r.names()[2])
+		time.Sleep(20 * time.Second)
+		for _, rec := range recorders {
+			called := make(chan error)
+			go func() { called <- r.reader.CallRoll(r.soon(), "r") }()
+			Check(rec.Close(r.soon()))
+			Equal(r.T, "the roll call", <-called, nil)
+		}
+	})
+}

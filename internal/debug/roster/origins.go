@@ -189,22 +189,30 @@ func (o *Origins) mayHaveHandedOver(l *timeline.Log, pos history.Pos, byOrigin m
 
 // GainedStrangerSince reports whether the room's origins were all its replicas' own until some time, and one with no log has come since.
 func (o *Origins) GainedStrangerSince(moment time.Time) bool {
+	strangers, err := o.StrangersSince(moment)
+	return len(strangers) > 0 || err != nil
+}
+
+// StrangersSince lists those that have.
+func (o *Origins) StrangersSince(moment time.Time) (strangers []string, _ error) {
 	newest, err := o.newest()
 	if err != nil {
-		return true
+		return nil, err
 	}
-	strangers := 0
 	for name, event := range newest {
 		if _, err := o.roster.x.Room.Log(name); err == nil {
 			continue
 		}
 		first, err := event.recordOf(history.Dot{Origin: event.dot.Origin, Seq: 1})
 		if err == nil && (first == nil || first.Log.GivenAt(first).Before(moment)) {
-			return false
+			return nil, nil
 		}
-		strangers++
+		strangers = append(strangers, name)
 	}
-	return 0 < strangers && strangers < len(newest)
+	if len(strangers) == len(newest) {
+		return nil, nil
+	}
+	return strangers, nil
 }
 
 // echoRecords is how many of a log's last records awaitsEchoes reads.

@@ -143,6 +143,26 @@ func (r *Review) ofStrangers() Suspicions {
 	return nil
 }
 
+// placesOfStrangers is what an answer lacks that only ofStrangers has refused. No position is known of a replica that
+// nothing names. But an origin may name it, and a running replica that has yet to show itself may be with the same recorder.
+func (r *Review) placesOfStrangers() []source.Missing {
+	all := r.AfterTheRunning().Unshown
+	strangers, _ := r.origins.StrangersSince(r.x.Room.AllHeard.Add(-scope.ClockSkew)) // the answer is refused either way
+	for _, name := range strangers {
+		all = append(all, Suspicion{Place: scope.UnflushedFrom(name, 1), Refusing: source.SomeSilent})
+	}
+	return all.Places(source.SomeSilent)
+}
+
+// describeStrangers says whose records ofStrangers misses, and of which time.
+func (r *Review) describeStrangers() string {
+	since := "the room began"
+	if heard := r.x.Room.AllHeard; !heard.IsZero() {
+		since = heard.Add(-scope.ClockSkew).UTC().Format(time.RFC3339)
+	}
+	return "nothing says who the room's replicas are, so another may have joined since " + since + ", and its whole log is then missing"
+}
+
 // IsUnlisted reports whether neither a question nor its room says who the replicas are.
 func IsUnlisted(named []string, room *timeline.Room) bool {
 	return len(named) == 0 && len(room.Members) == 0

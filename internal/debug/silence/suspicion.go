@@ -91,14 +91,22 @@ func (r *Review) Weigh(all Suspicions, roll Roll) error {
 		return nil
 	}
 	places := all.Places(silence)
-	detail := fmt.Sprintf("nothing says who the room's replicas are, so another may have joined: %v. Naming the replicas asks about those alone, and a `members` list avoids this", roll.Silent)
+	var detail string
 	if len(places) > 0 {
 		detail = fmt.Sprintf("replica %q may have gone on elsewhere: %v; --until asks about the range before that", places[0].Replica, roll.Silent)
+	} else {
+		detail = fmt.Sprintf("%s: %v. Naming the replicas asks about those alone, and a `members` list avoids this", r.describeStrangers(), roll.Silent)
+		if unshown := r.AfterTheRunning().Unshown.Places(silence); len(unshown) > 0 {
+			detail += fmt.Sprintf(". Replica %q may have gone on elsewhere too, unless it logs a record or a check after the question begins", unshown[0].Replica)
+		}
 	}
 	if !r.agrees() && r.mayLoadOneLeftOut() {
 		detail += ". It may have loaded the state of a replica that isn't named, which a question about the whole room covers"
 	}
 	doubt := *r.doubtOver(places, source.Unflushed, detail)
+	if len(places) == 0 {
+		doubt.Unlisted, doubt.Missing = true, r.placesOfStrangers()
+	}
 	doubt.Silent = source.RecordersOf(roll.Silent)
 	doubt.Silence, doubt.Standing = silence, r.standingOver(all.without(r.precedesLoad).Places(silence))
 	for _, s := range all {

@@ -324,3 +324,19 @@ func TestChecksHealNoExpiredDriftOfOwnHashesUnlessTheirsAreEqual(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenBugAHealedDriftStaysListedBesideASnapshotThatIsAheadOfItsSource(t *testing.T) {
+	OpenBug(t, "early-snapshot-takes-a-healed-drift-off-the-list")
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(`
+			a: p:1 x+1, p:2 y+1, p:3 x+1, p:4 y+1
+			b: p:1 x+1, p:2 y+1
+			c: p:1 x+1, p:2 y+1, p:3 x+1, p:4 y+1
+			d: copy b:2 as x+100, p:3 x+1, p:4 y+1, copy a:4`)
+		Equal(t, "splits at first", len(w.listedAfter(t, "p:5 y+1", "").Splits), 1)
+		w.play("a", "p:6 y+1 lost in capture") // as if it were still on its way
+		w.play("e", "copy a:6")
+		listing := w.listedAfter(t, "", "")
+		Equal(t, "it is still told of", len(listing.Splits) > 0 || listing.Unexplained != "", true)
+	})
+}

@@ -115,7 +115,7 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *report.Report,
 		return &truth.Mistake{Class: "the culprit isn't the suspect", Miss: true}
 	case t.hintsAtARun(f, view, want), refused && t.arePauses(got.Missing) && !followCulprits(got.Missing, want):
 		return nil
-	case refused && len(got.Missing) == 0 && view.States == nil && f.listsNobody(view, want) && t.mixesOrigins(want.Replicas) &&
+	case refused && namesOnlyNewcomers(got) && view.States == nil && f.listsNobody(view, want) && t.mixesOrigins(want.Replicas) &&
 		got.Unlisted && len(got.Others) > 0 && (want.Culprit == nil || got.Lead != nil):
 		return nil
 	case refused && (!agrees || !slices.ContainsFunc(maybe, closed) && !t.reloads() && !got.Unlisted):
@@ -124,6 +124,13 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *report.Report,
 		return &truth.Mistake{Class: "a needless wait for a stranger", Miss: true}
 	}
 	return nil
+}
+
+// namesOnlyNewcomers reports whether a refusal misses the whole logs of some replicas that have none, and nothing else.
+func namesOnlyNewcomers(r *report.Report) bool {
+	return len(r.Missing) > 0 && !slices.ContainsFunc(r.Missing, func(m report.Missing) bool {
+		return m.From != 1 || m.To != nil || slices.Contains(r.Replicas, m.Replica)
+	})
 }
 
 // listsNobody reports whether a question up to the present names no replicas, and nor does its room.

@@ -1,0 +1,23 @@
+# A recorder that stalls is given up on within the lag (open)
+
+**Found by** the independent check's `deploys`, on five shared cores of a saturated machine.
+
+**How it showed.** With one node of three dead, seven questions about closed rooms were refused within 6 s, because two recorders had gone silent. The two that were kept took 3.9 s each.
+
+**It was not their closing.** That was the first guess. The nodes' metrics of that run say otherwise, in seconds from the first refused question:
+
+| Time | Recorders connected | Oldest vouch | |
+| --- | --- | --- | --- |
+| -1 | 24 | 1.6 to 2.0 s | Usual |
+| 2 | 24 | 3.3 s | |
+| 4 | 24 | 5.4 to 5.7 s | On both nodes, while thousands of records a second still came |
+| 7 | 24 | 1.4 to 1.9 s | All vouch again |
+| 10 | 0 | | Only since the last row have the nodes worked on closes |
+
+`TestRecordersThatCloseBesideADeadNodeAnswerTheRoll` passes with no change, too.
+
+**Cause.** Running recorders stalled for some seconds. A roll call waits 10 s for one that says it is behind. But unless the node is saturated, it gives up on one that has held a token for 2 s and made no call (`liveness.rollCall.givesUpOn`). That rule is the only one that fits a connected recorder and a refusal in under 4 s. Why they stalled isn't known: all 24 shared one process, and no profile was taken.
+
+**Why it is open.** The nodes can't tell such a stall from a freeze or a cut. Waiting 10 s could give no false `agree`, but a freeze would cost each question that long at first, where `TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers` demands 3 s. A recorder could instead call with no echo while its pump is busy. That helps only if the pump alone stalled, which isn't shown. Neither was built.
+
+**Test.** `TestOpenBugARecorderThatStallsForLessThanTheLagCostsNoAnswer`, expected to fail.
