@@ -6,7 +6,7 @@
 
 **Cause.** A replay has two copies of an object that was held twice. The record was marked only if the event had changed that object.
 
-**Fix.** If a replay's inputs have equal objects, the reducer command also runs it with those made one, and calls the outcome a guess if that differs. This needs no mark, so it covers v0.6's records and fetched keys. Objects that the event changes in place are left apart, unless the record is marked. The record now says whether its inputs held any object twice, which picks the guess, so a healthy room is still reproduced.
+**Fix.** If a replay's inputs have equal objects, the reducer command also runs it with those made one, and calls the outcome a guess if that differs. This needs no mark, so it covers v0.6's records and fetched keys. Objects that the event changes in place are left apart, unless the record is marked. The record now says whether its inputs held any object twice, which picks the guess, so a healthy room is still reproduced, [unless only some of its equal objects were one](one-shared-constant-refuses-a-healthy-room-with-equal-rows.md).
 
 **Test.** "a reducer that goes by which object is held twice ...", in `integrations/node/test/lanes.test.ts`.
 

@@ -77,6 +77,22 @@ function looksAt(counts: (name: PropertyKey) => boolean, isWatched: (value: unkn
   return seen.any;
 }
 
+/** Gives the names of an object's own fields and getters. */
+function fieldsOf(holder: object, isWanted: (name: string) => boolean = () => true): string[] {
+  return Object.getOwnPropertyNames(holder).filter((name) => isWanted(name) && typeof Object.getOwnPropertyDescriptor(holder, name)?.value !== "function");
+}
+
+const fieldsByPrototype = new WeakMap<object, string[]>();
+
+/** A prototype with methods is a class's, and is read once. Any other may be data, which changes. */
+function inheritedFields(prototype: object): string[] {
+  let fields = fieldsByPrototype.get(prototype);
+  if (fields) return fields;
+  fields = fieldsOf(prototype);
+  if (fields.length < Object.getOwnPropertyNames(prototype).length) fieldsByPrototype.set(prototype, fields);
+  return fields;
+}
+
 /** A log that has had more kinds of instances than this is taken to have had any object as one. */
 const maxKinds = 8;
 
@@ -84,7 +100,7 @@ const maxKinds = 8;
 export class InstanceKinds {
   readonly #words = new Set<string>();
   #objects = 0;
-  #hidden = 0;
+  readonly #hidden = new Set<string>();
 
   get form(): string[] {
     return [...this.#words].sort();
@@ -104,11 +120,13 @@ export class InstanceKinds {
   }
 
   #noteHidden(instance: object, json: unknown): void {
+    if (this.#words.has(hiddenWord)) return; // a Buffer has a name for each byte
+    const isNew = (name: string) => !this.#hidden.has(name) && !Object.hasOwn(Object(json) as object, name);
     for (let holder: object | null = instance; holder && holder !== Object.prototype; holder = Object.getPrototypeOf(holder) as object | null) {
-      for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(holder))) {
-        const word = wordAt(hiddenWord, name);
-        if (typeof value === "function" || Object.hasOwn(Object(json) as object, name) || this.#words.has(word)) continue;
-        this.#words.add(++this.#hidden > maxKinds ? hiddenWord : word);
+      for (const name of holder === instance ? fieldsOf(holder, isNew) : inheritedFields(holder).filter(isNew)) {
+        if (this.#hidden.size === maxKinds) return void this.#words.add(hiddenWord);
+        this.#hidden.add(name);
+        this.#words.add(wordAt(hiddenWord, name));
       }
     }
   }

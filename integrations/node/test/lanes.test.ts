@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { ImmutableLog, Log } from "../src/index.js";
 import { first, immutable, keyedBy, keys, type Board, type Move } from "./lanes.js";
 import { odd } from "./oddities.js";
-import { newRoom } from "./rig.js";
+import { newRoom, openBug } from "./rig.js";
 
 /** Has a replica make the moves with each build. */
 async function play(style: string, name: string, moves: Move[], builds: (typeof immutable)[]) {
@@ -72,6 +72,31 @@ for (const [name, payload, v, status] of oddities) {
     assert.deepEqual([room.run("compare", "--reducer-cmd", "node oddities.js").status, room.errors], [status, []]);
   });
 }
+
+/** Has two replicas vote for the first of two equal rows. The second may then slip. */
+async function verdictOnVote(name: string, payload: string, more: object, slips: boolean): Promise<string> {
+  const room = newRoom(name);
+  for (const replica of ["a", "b"]) {
+    const state = { v: { rows: [{ votes: 0 }, { votes: 0 }], ...more } };
+    new Log(room.recorder, { room: name, replica, state: (): Record<string, unknown> => state }).apply({ id: "u:1", payload }, (event, held) => {
+      odd(event, held);
+      if (slips && replica === "b") held.set("out", []);
+    });
+  }
+  await room.recorder.close();
+  return slips ? room.verdict("oddities.js") : `compare exits ${String(room.run("compare", "--reducer-cmd", "node oddities.js").status)}`;
+}
+
+test("equal rows that are told apart by === are reproduced beside a constant that is held twice", openBug("one-shared-constant-refuses-a-healthy-room-with-equal-rows"), async () => {
+  const none: string[] = [];
+  assert.equal(await verdictOnVote("two lists", "vote by identity", { admins: [], banned: [] }, false), "compare exits 0");
+  assert.equal(await verdictOnVote("one list", "vote by identity", { admins: none, banned: none }, false), "compare exits 0");
+});
+
+test("a slip is named though the reducer changes a library's clone of equal rows", openBug("lodash-clone-of-equal-rows-still-costs-the-verdict"), async () => {
+  assert.equal(await verdictOnVote("unequal rows", "vote in a library's clone", { rows: [{ votes: 0 }, { votes: 1 }] }, true), "split misapplied b u:1");
+  assert.equal(await verdictOnVote("library's clone", "vote in a library's clone", {}, true), "split misapplied b u:1");
+});
 
 test("a replica that is behind, and so has deferred an event, is no split", async () => {
   const room = newRoom("behind");

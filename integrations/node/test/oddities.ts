@@ -1,6 +1,14 @@
 // A reducer with one event for each oddity of a value. Run as a program, it serves that.
 import { fileURLToPath } from "node:url";
+import { deserialize, serialize } from "node:v8";
 import { Deferred, serveReducer, type Reducer } from "../src/index.js";
+
+interface Poll {
+  rows: { votes: number }[];
+}
+
+/** Like lodash's, it keeps what is held twice as one. */
+const cloneDeep = <Value>(value: Value): Value => deserialize(serialize(value)) as Value;
 
 export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) => {
   const value = state.get("v");
@@ -11,6 +19,8 @@ export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) =
     "add to a number": () => (value as { n: number }).n++,
     "ask for a lock": () => (value as { locked?: true }).locked ?? false,
     "vote in a clone": () => structuredClone(value as { votes: number }[]).map((row, i) => (i === 0 && row.votes++, row)),
+    "vote by identity": () => (value as Poll).rows.map((row, _, rows) => (row === rows[0] ? { votes: row.votes + 1 } : row)),
+    "vote in a library's clone": () => cloneDeep(value as Poll).rows.map((row, i) => (i === 0 && row.votes++, row)),
     create: () => state.get("out") ?? { votes: 0 },
     vote: () => {
       const card = state.get("out") as { votes: number } | undefined;

@@ -1,0 +1,13 @@
+# Recording a value with instances cost a Node server 3 to 15 times as much
+
+**Found by** a model tester of [the fix that brought it](optional-field-of-an-instance-refuses-a-healthy-room.md), before its release.
+
+**How it showed.** An event on a value with a `Buffer` of 10 KB took 28 ms of the server's thread, and one with 20 decimals 6 ms.
+
+**Cause.** To note what instances hide from their JSON, the log took all descriptors of each one and of its prototypes, and hashed every name, twice an event. A `Buffer` has a name for each byte.
+
+**Fix.** A class's prototype is read once, and only a new name is hashed. Once a log has said that any name may be hidden, it looks for no more. The `Buffer` takes 3.2 to 3.6 ms, where the same plain JSON takes 2.3 to 2.6.
+
+**Test.** `integrations/node/test/classes.test.ts` counts the listings.
+
+**Cost.** A getter that is added to a class after the process has recorded one of its instances isn't noted.
