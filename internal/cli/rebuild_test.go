@@ -269,6 +269,32 @@ func TestOpenBugAnEventOutsideTheSampleDoesNotPassByLuck(t *testing.T) {
 	Equal(t, "the outcome", compareAll(t, roomOf(likes(1, 320)), lucky)[0].Outcome, compare.Differs)
 }
 
+// slipsOnce gives one event another outcome, the first time only.
+type slipsOnce struct {
+	kv.Reducer
+	id         history.ID
+	hasSlipped *atomic.Bool
+}
+
+func (s slipsOnce) Apply(e reducer.Event, keys []history.Change) error {
+	if e.ID == s.id && !s.hasSlipped.Swap(true) {
+		e.Payload = bytes.Replace(e.Payload, []byte(`"n":1`), []byte(`"n":2`), 1)
+	}
+	return s.Reducer.Apply(e, keys)
+}
+
+func TestOpenBugCompareKeepsAnotherOutcomeThatItSawOnce(t *testing.T) {
+	OpenBug(t, "compare-sees-another-outcome-and-says-reproduced")
+	var records []string
+	for i := range 320 {
+		records = append(records, adds(fmt.Sprint("u:", i+1), i+1, i+2))
+	}
+	slipping := slipsOnce{id: history.ID{Origin: "u", Seq: 302}, hasSlipped: new(atomic.Bool)}
+	found := compareAll(t, roomOf(counted("a", records...)), slipping)[0]
+	Equal(t, "it has slipped", slipping.hasSlipped.Load(), true)
+	Equal(t, "the outcome", found.Outcome, compare.Differs)
+}
+
 func TestAnEventOfARareKindDoesNotPassByLuck(t *testing.T) {
 	for name, rare := range map[string]string{"a word": `"n":1,"by":"id-0","how":"merge"`, "a field": `"n":1,"by":"id-0","how":"usual","more":{"x":1}`} {
 		var records []string

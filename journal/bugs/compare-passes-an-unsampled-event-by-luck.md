@@ -12,6 +12,8 @@
 
 **What is left** is an event that looks like the others, and has two outcomes only by its numbers or by the state that it meets. No number of replays ends that: a single event with even odds passes eight of them once in 256 times. Repeating every event would cost eight times the replays, and `TestCompareReplaysARecordOnceForAllReplicas` holds a comparison to 1.5.
 
-**What to do.** Compare a longer range, or compare again: one that differs once is then repeated.
+A tester also found rare kinds that the sample misses. In `["merge","id7"]` the ids use up the array's 64 words, and an object of 40 cells with ids uses up the 1,024 traits. Those passed in 12 and 9 of 12 runs.
+
+**What to do.** Compare a longer range, or compare again.
 
 **Test.** `TestOpenBugAnEventOutsideTheSampleDoesNotPassByLuck` in `internal/cli`, expected to fail.
