@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"strconv"
 	"strings"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
@@ -176,4 +178,50 @@ func TestAPositionMayBeSentAgainOnceDecimalsAreSaidToBeExact(t *testing.T) {
 	for _, flags := range [][2][]string{{nil, {"--exact-decimals"}}, {{"--exact-decimals"}, nil}} {
 		captureOf(t, likes(1, 3), flags[0]...).run(likes(3, 6), 0, `"saved":6`, append([]string{"record"}, flags[1]...)...)
 	}
+}
+
+// ledger adds its payload to the key k, in exact decimals.
+type ledger struct{}
+
+func (ledger) Name() string { return "ledger" }
+
+func (ledger) Apply(e reducer.Event, keys []history.Change) error {
+	sum, _ := new(big.Rat).SetString(string(e.Payload))
+	if held, isThere := new(big.Rat).SetString(string(keys[0].Before)); isThere {
+		sum.Add(sum, held)
+	}
+	keys[0].After = []byte(sum.FloatString(3))
+	return nil
+}
+
+// ledgerLines has the events from one index up to another, on two replicas. The last leaves 12345678901234.567.
+func ledgerLines(from, to int) (lines string) {
+	amounts := []string{"12345678901234.561", "0.001", "0.003", "0.002"}
+	totals := []string{"null", "12345678901234.561", "12345678901234.562", "12345678901234.565", "12345678901234.567"}
+	for _, replica := range []string{"a", "b"} {
+		restore := `{"cut":{},"state":{}}`
+		if from > 0 {
+			restore = fmt.Sprintf(`{"cut":{"o":%d},"state":{"k":%s}}`, from, totals[from])
+		}
+		lines += fmt.Sprintf(`{"room":"r","replica":%q,"restore":%s}`+"\n", replica, restore)
+		for i := from; i < to; i++ {
+			lines += fmt.Sprintf(`{"room":"r","replica":%q,"id":"o:%d","payload":%s,"before":{"k":%s},"after":{"k":%s}}`+"\n", replica, i+1, amounts[i], totals[i], totals[i+1])
+		}
+	}
+	return lines
+}
+
+func TestAReplayOnDecimalsThatMayBeRoundedIsNeitherADifferenceNorAState(t *testing.T) {
+	rounded, exact := captureOf(t, ledgerLines(0, 4)), captureOf(t, ledgerLines(0, 4), "--exact-decimals")
+	rounded.ask(ledger{}, 3, "last digits", "compare", "r")
+	rounded.ask(ledger{}, 3, "last digits", "rebuild", "r", "a")
+	exact.ask(ledger{}, 0, "reproduced", "compare", "r")
+	exact.ask(ledger{}, 0, "12345678901234.567", "rebuild", "r", "a")
+}
+
+func TestOpenBugRebuildKeepsAnExactLoadOfARoundedDecimal(t *testing.T) {
+	OpenBug(t, "rounded-decimals-are-rebuilt-wrongly")
+	c := captureOf(t, ledgerLines(0, 1))
+	c.run(ledgerLines(1, 4), 0, "saved", "record", "--exact-decimals")
+	c.ask(ledger{}, 0, "12345678901234.567", "rebuild", "r", "a")
 }

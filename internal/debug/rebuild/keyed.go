@@ -198,7 +198,13 @@ func (k *keyed) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
 	if err == nil && result.Status == replay.Sure && !isOwnRun && !result.HadEnough() {
 		result, err = k.confirmOnAllKeys(result)
 	}
-	if errors.Is(err, replay.ErrLacksKey) {
+	if err == nil && foundAsRecorded && result.Verdict() == replay.Wrong {
+		var barely bool
+		if barely, err = k.replayer.MissesOnlyLastDigits(e); barely {
+			err = cmp.Or(err, replay.ErrLastDigits)
+		}
+	}
+	if errors.Is(err, replay.ErrLacksKey) || errors.Is(err, replay.ErrLastDigits) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)
 	} else if err == nil && result.Deferred() {
 		err = fmt.Errorf("%w: the reducer defers it, and no record says when it would have come again", ErrUnknown)

@@ -143,6 +143,9 @@ func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
 	return result.onItsKeys(), result.After, nil
 }
 
+// ErrLastDigits says why a replay that MissesOnlyLastDigits decides nothing.
+var ErrLastDigits = errors.New("the reducer differs from the record only in the last digits of numbers that may have been rounded; record with exact decimals if they aren't doubles")
+
 // MissesOnlyLastDigits reports whether a replay gives a record's outcome but for errors that a printer, or the rounding of its inputs, may explain.
 func (r *Replayer) MissesOnlyLastDigits(e *timeline.Entry) (bool, error) {
 	const longDecimal = len("12345678901234.5")
