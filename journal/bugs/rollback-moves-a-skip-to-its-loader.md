@@ -1,4 +1,4 @@
-# A rollback moves a skip to its loader (open)
+# A rollback moves a skip to its loader
 
 **Found by** a model tester of the stream. It is the loader's half of [an earlier bug](skip-that-a-replay-repairs-agrees-or-blames-a-loader.md), for cuts that list the hole.
 
@@ -6,6 +6,12 @@
 
 **Cause.** A replica that applied the event in any later life was taken to have lent its snapshot while the event was only late. Nothing asked how long it had gone without it.
 
-**Tried.** In `firstNeverToApply`, end that excuse if `Sequel.ReplacedWithout` gives a life in which the hole `SeemsToLast`. The judge's `loadedTheHole` accepts the loader's name however old the hole is, and was tightened with `abandonsAnOldHole`. The test below, the tester's script and `internal/debug/verdict` passed with that. It is not merged, since `internal/lab/truth` had not run to its end. It goes by the lender's own clock, so a step of 10 s could name a lender whose parent was only late.
+**Fix.** That excuse ends if the lender kept the hole for 10 s, and then lost that state to a restore. It doesn't matter when in that time it lent the snapshot. The hole is timed [as for `agree`](old-hole-agrees-after-a-move-or-on-a-page.md), over restarts and moves. A loader that lends it on is timed from its own load.
 
-**Test.** `TestOpenBugARollbackLeavesAnOldSkipWithItsSkipper` in `internal/debug/verdict`.
+The judge in `internal/lab/truth` accepted the loader's name however old the hole was (`loadedTheHole`). It now rejects it.
+
+**Test.** `TestARollbackLeavesAnOldSkipWithItsSkipper` in `internal/debug/verdict`, and `TestNoLoaderIsBlamedForAnOldHoleThatARollbackEnded` for the judge. Each failed without its change. The tester's script passes.
+
+**Cost.** Two more records are read for each life of such a lender. Nothing new is stored.
+
+**What is left.** The time is that of the lender's own records. If its clock steps 10 s forward while a parent is late, and it lends that state and is rolled back before the parent comes, it is named in place of the loader that never got the event. A proved age would instead blame the loader in every quiet room. A hole with no record 10 s after its first isn't timed, so its loader is still named.

@@ -171,8 +171,7 @@ func TestOwnHashesAreComparedOnceASkipHasExpired(t *testing.T) {
 }
 
 // b lends d a snapshot with a hole, early or late, and is then rolled back. Only within the grace was that a late parent, which d never got.
-func TestOpenBugARollbackLeavesAnOldSkipWithItsSkipper(t *testing.T) {
-	OpenBug(t, "rollback-moves-a-skip-to-its-loader")
+func TestARollbackLeavesAnOldSkipWithItsSkipper(t *testing.T) {
 	for _, lentAt := range []int{1, 11} {
 		for step, want := range map[time.Duration]string{time.Second: "b", time.Second / 4: "d"} {
 			p, a, b := newPlay()
