@@ -1,4 +1,6 @@
-# A rollback moves a skip to its loader
+# A rollback moves a skip to its loader (open)
+
+Status: fixed in part.
 
 **Found by** a model tester of the stream. It is the loader's half of [an earlier bug](skip-that-a-replay-repairs-agrees-or-blames-a-loader.md), for cuts that list the hole.
 
@@ -15,3 +17,5 @@ The judge in `internal/lab/truth` accepted the loader's name however old the hol
 **Cost.** Two more records are read for each life of such a lender. Nothing new is stored.
 
 **What is left.** The time is that of the lender's own records. If its clock steps 10 s forward while a parent is late, and it lends that state and is rolled back before the parent comes, it is named in place of the loader that never got the event. A proved age would instead blame the loader in every quiet room. A hole with no record 10 s after its first isn't timed, so its loader is still named.
+
+**Expected to fail.** `TestOpenBugARollbackLeavesAQuietSkipWithItsSkipper`, for the second of those. The first was found by reading.
