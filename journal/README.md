@@ -184,6 +184,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A page's trips in a row](trips-in-a-row.md) | Which of a page's calls can go side by side, or not at all? |
 | [Bounding a page](bounding-a-page.md) | Which faults made a page read a swept room's past, and which still do? |
 | [Requiring a registry](requiring-a-registry.md) | Which fact lets a roll call do without a silent node? |
+| [A generation is one life](a-generation-is-one-life.md) | How can anyone tell that a registry's database has lost rows? |
 | [Where the time goes](where-the-time-goes.md) | How far is the whole day on separate machines from its limits, and what do the machines and the slowest pages wait for? |
 | [The long day](the-long-day.md) | How do rooms get a week's past in a minute, and where does the time go with them? |
 | [Visits by what is new](visits-by-what-is-new.md) | Which of a visit's reads went by a room's past, and what does a late tail keep? |

@@ -13,8 +13,10 @@
 - [A faulty replica closed its log and expired, and the room then agreed](closed-faulty-replica-expires-into-agree.md)
 - [A cluster that begins anew deceives a client that never met it (open)](cluster-that-begins-anew-deceives-a-new-client.md)
 - [`compare` can pass an event with two outcomes by luck](compare-passes-an-unsampled-event-by-luck.md)
+- [`compare` sees another outcome, and says `reproduced` (open)](compare-sees-another-outcome-and-says-reproduced.md)
 - [A shared Yjs client id is called a drift if the clashing text is deleted (open in part)](deleted-clash-of-a-client-id-is-called-a-drift.md)
 - [A dispute behind a dispute is only suspected (open)](dispute-behind-a-dispute-is-only-suspected.md)
+- [A snapshot that is ahead of its source takes a healed drift off the list (open)](early-snapshot-takes-a-healed-drift-off-the-list.md)
 - [Expired records that went with no floor are refused as `chain` (open)](expired-records-with-no-floor-read-as-chain.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
 - [A fetched `Date` was replayed as text (open in part)](fetched-date-is-replayed-as-text.md)
@@ -24,11 +26,13 @@
 - [A hanging reducer delays the stream's other rooms (open)](hanging-reducer-delays-the-streams-other-rooms.md)
 - [A killed `record` cost its rooms the registry (open in part)](killed-record-costs-its-rooms-the-registry.md)
 - [A `record` that was killed over an unread pipe was excused by its successor](killed-record-is-excused-over-its-unread-pipe.md)
+- [Equal rows cost a Node room its verdict, if its reducer changes a library's clone (open)](lodash-clone-of-equal-rows-still-costs-the-verdict.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
 - [A node that restarts in an overload doesn't vote for minutes](node-that-restarts-in-an-overload-never-votes.md)
 - [Nodes can't be added in an overload (open)](nodes-cannot-be-added-in-an-overload.md)
+- [One shared constant gets a healthy Node room with equal rows refused (open)](one-shared-constant-refuses-a-healthy-room-with-equal-rows.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
@@ -36,16 +40,20 @@
 - [A reducer that changes and keeps its name inherits the marks](reducer-that-keeps-its-name-inherits-the-marks.md)
 - [A stopped run turns off Immer's freezing in the host (open in part)](redux-broken-off-replay-turns-off-immers-freezing.md)
 - [Beside a `null` member, an event that uses a `Date` left a gap (open in part)](redux-null-member-beside-a-date-leaves-a-gap.md)
+- [A refusal for a replica that nothing names has no range (open)](refusal-for-an-unnamed-replica-has-no-range.md)
 - [A registry on files that were put back kept its generation (open in part)](registry-on-files-that-are-put-back-keeps-its-generation.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
+- [A rollback moves a skip to its loader (open)](rollback-moves-a-skip-to-its-loader.md)
 - [A rollback that misleads two witnesses passes for a restart (open)](rollback-that-misleads-two-witnesses.md)
 - [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
+- [Decimals that the recorder rounded are rebuilt wrongly (open)](rounded-decimals-are-rebuilt-wrongly.md)
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
 - [Some odd splits still make a page read far back](some-odd-splits-take-a-full-pass.md)
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
+- [A recorder that stalls is given up on within the lag (open)](stalled-recorder-is-given-up-within-the-lag.md)
 - [A new recorder that ends in a fleet of v0.6 leaves the registry silent (open)](stopped-canary-silences-the-registry.md)
 - [A node that was stopped keeps its records past the retention (open)](stopped-node-keeps-records-past-retention.md)
 - [A stretch that outlasts retention is swept again at each expiry](stretch-that-outlasts-retention-is-swept-again.md)
@@ -1077,6 +1085,7 @@
 - [A move with no `from` makes a skip of a late parent that was overwritten](move-that-fits-another-replica-makes-a-late-parent-a-skip.md)
 - [An `order` split is named as a `duplicate` or a skip after a move with no `from` or `except`](move-that-fits-another-replica-makes-an-order-a-duplicate.md)
 - [A move while a parent is late blames the old replica](move-while-a-parent-is-late-blames-the-old-replica.md)
+- [A moved replica was paged for a skip while its new server was cut off](moved-replica-is-paged-for-a-skip-while-cut-off.md)
 - [A lasting split and many moves with no `from` take minutes](moves-with-no-from-take-time-by-their-cube.md)
 - [A named pair agreed over a source that was lost](named-pair-agrees-over-a-lost-source.md)
 - [Marks that are made anew drop an expired split](new-marks-drop-an-expired-split.md)
@@ -1144,6 +1153,7 @@
 - [A resynced skip's alert fired again and again](resynced-skips-alert-fires-again-and-again.md)
 - [A replica that returns to a much-loaded room costs the sweeper its marks](returning-replica-costs-the-marks-and-pages-equal-replicas.md)
 - [After a sweeper's wrong reducer is put right, splits are never listed or posted, and `/healthz` stays 503](right-reducer-never-lists-what-the-wrong-one-swept.md)
+- [A rollback after a mended drift was listed as healed](rollback-after-a-mended-drift-is-listed-as-healed.md)
 - [A room that opened slowly was never swept](room-that-opens-slowly-is-never-swept.md)
 - [A seal turns a skip that was named and listed into `agree`](seal-turns-an-old-skip-into-agree.md)
 - [A seal with a parent in flight gets every later range refused](sealed-hole-refuses-every-later-range.md)
@@ -1183,6 +1193,7 @@
 - [A swept room is refused at the edge of retention, and an unswept one agrees](swept-room-refused-at-the-edge-of-retention.md)
 - [A third lasting split amid a burst of healed ones is never listed or posted](third-lasting-split-in-a-burst-is-never-posted.md)
 - [A throw hid an order split](throw-hides-an-order-split.md)
+- [The time before a hole refused a healthy room](time-before-a-hole-refuses-a-healthy-room.md)
 - [Two steps of a clock turn a late parent into a skip](two-clock-steps-turn-a-late-parent-into-a-skip.md)
 - [Two records with one fault vouch for each other, and a split room agrees](two-faulty-replicas-vouch-for-each-other.md)
 - [Two like drifts of three agreed in a busy room](two-like-drifts-agree-in-a-busy-room.md)
@@ -1435,6 +1446,7 @@
 ## Fixed, tested in `registry/postgres`
 
 - [A cancelled commit passed for replicated](cancelled-commit-passes-for-replicated.md)
+- [A clean restart after one backend's crash needed a seal](clean-restart-after-a-backends-crash-needs-a-seal.md)
 - [In an upgrade, a crash of the database left recorders of v0.6 with no registry](crash-leaves-old-recorders-no-registry.md)
 - [A failover kept the registry's generation](failover-keeps-the-registrys-generation.md)
 - [A failover to a standby whose table was still logged kept the generation](failover-to-a-still-logged-standby-keeps-the-generation.md)
@@ -1492,6 +1504,7 @@
 - [A post said healed while a member was out of sight](healed-while-a-member-is-out-of-sight.md)
 - [Which of two like migrations had healed depended on where cuts meet](healing-of-like-loads-hangs-on-where-cuts-meet.md)
 - [Two held rejections make a false split of order](held-rejections-make-a-false-order-split.md)
+- [Recording a value with instances cost a Node server 3 to 15 times as much](hidden-members-make-node-recording-15-times-dearer.md)
 - [Hocuspocus: one client with an empty document name takes the verdict from the server's other open rooms](hocuspocus-empty-name-refuses-the-servers-other-rooms.md)
 - [Hocuspocus: an `onLoadDocument` hook that returns its document takes the verdict from every room](hocuspocus-load-hook-that-returns-its-document-leaves-a-gap.md)
 - [Hocuspocus: a server never finishes stopping while another server's users edit one of its documents](hocuspocus-never-stops-while-a-peer-is-busy.md)
