@@ -20,8 +20,7 @@ type collector struct {
 	finds    map[*facts.End]*firstFinds        // as far as they have been read
 	spoilers map[history.Place]*timeline.Entry // the answers of spoiler
 	applies  wait.Memo[holeIn, bool]           // whether a life's replica goes on to apply an event
-	young    wait.Memo[holeAt, bool]           // the answers of mayBeOnlyLate
-	skippers wait.Memo[holeAt, *lineage.Life]  // the answers of firstNeverToApply
+	skippers wait.Memo[holeIn, *lineage.Life]  // the answers of firstNeverToApply
 }
 
 // collectSightings returns the splits between compared lineages, without those that rest on a parent which only came late.

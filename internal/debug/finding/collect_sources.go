@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
-	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -152,7 +151,7 @@ func (c *collector) lastReplayed(life *lineage.Life, through history.Pos) (_ *ti
 	return nil, false, nil
 }
 
-// whoSkipped returns a skip as it is, unless the replica that first went on without the event had it only late.
+// whoSkipped returns a skip as it is, unless the replica that first went on without the event applied it in the end.
 // It had then only lent a snapshot while the event was late, and the skip is that of a loader which never got it.
 func (c *collector) whoSkipped(skip *judge.Split, incident *judge.Incident) (*judge.Split, error) {
 	lender := c.Extent.At(skip.Shown())
@@ -165,7 +164,7 @@ func (c *collector) whoSkipped(skip *judge.Split, incident *judge.Incident) (*ju
 			continue
 		}
 		dot := c.Origins.Dot(skip.ID)
-		life, err := c.skippers.Get(holeAt{holeIn{dot, e.Life}, skip.Shown()}, func() (*lineage.Life, error) { return c.firstNeverToApply(e.Life, skip.Shown(), dot) })
+		life, err := c.skippers.Get(holeIn{dot, lender, e.Life}, func() (*lineage.Life, error) { return c.firstNeverToApply(e.Life, lender, dot) })
 		switch {
 		case err != nil:
 			return nil, err
@@ -184,33 +183,24 @@ func (c *collector) whoSkipped(skip *judge.Split, incident *judge.Incident) (*ju
 	return &moved, nil
 }
 
-// holeIn is an event that a life lacks.
+// holeIn is an event that a lineage lacks from one life through another.
 type holeIn struct {
-	dot  history.Dot
-	life *lineage.Life
+	dot           history.Dot
+	from, through *lineage.Life
 }
 
-// holeAt is such a hole, with the place at which its lineage first shows it.
-type holeAt struct {
-	holeIn
-	shown history.Place
-}
-
-// firstNeverToApply returns the first life of a lineage, from a hole's place on, whose replica never applies the event,
-// or only after losing a state in which the hole had outlasted its grace. There is none if the lineage's last replica applies it.
-func (c *collector) firstNeverToApply(last *lineage.Life, shown history.Place, dot history.Dot) (first *lineage.Life, _ error) {
-	from, hole := c.Extent.At(shown), history.NewCut(c.Origins)
+// firstNeverToApply returns the first life of a lineage, from some life of it on, whose replica never applies an event.
+// There is none if the lineage's last replica does.
+func (c *collector) firstNeverToApply(last, from *lineage.Life, dot history.Dot) (first *lineage.Life, _ error) {
+	hole := history.NewCut(c.Origins)
 	hole.Add(dot)
 	sequel := c.Sequel()
 	sequel.PastGaps = true // records outside the range can't refuse it
 	for life := last; life != nil; life = life.Source {
-		late, err := c.applies.Get(holeIn{dot, life}, func() (bool, error) {
+		late, err := c.applies.Get(holeIn{dot, life, life}, func() (bool, error) {
 			applied, err := sequel.Applies(life, hole)
 			return applied.Size() > 0, err
 		})
-		if late && life != last && err == nil {
-			late, err = c.young.Get(holeAt{holeIn{dot, life}, shown}, func() (bool, error) { return mayBeOnlyLate(sequel, life, shown, dot) })
-		}
 		switch {
 		case err != nil || late && life == last:
 			return nil, err
@@ -222,24 +212,4 @@ func (c *collector) firstNeverToApply(last *lineage.Life, shown history.Place, d
 		}
 	}
 	return from, nil
-}
-
-// mayBeOnlyLate reports whether a life's replica, which applies an event in the end, had not kept the hole for its grace and then lost that state.
-// A loader's time counts from its load.
-func mayBeOnlyLate(sequel *scope.Sequel, life *lineage.Life, shown history.Place, dot history.Dot) (bool, error) {
-	if life.Begins.Replica != shown.Replica || life.Base > shown.Pos {
-		shown = life.Place(life.Base)
-	}
-	replaced, err := sequel.ReplacedWithout(life, dot)
-	if err != nil {
-		return false, err
-	}
-	for _, lost := range replaced {
-		if !lost.Through(lost.End, shown) { // its lineage left before the hole
-			continue
-		} else if lasted, err := scope.SeemsToLast(shown, lost); lasted || err != nil {
-			return false, err
-		}
-	}
-	return true, nil
 }

@@ -2,7 +2,6 @@ package truth
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -439,7 +438,6 @@ func loadsUnchecked(restore *sim.Moment) bool {
 }
 
 // loadedTheHole reports whether a replica never applies an event that was only late on the one whose snapshot it loaded.
-// It was more than late if that one kept the hole for its grace, and got the event only after a rollback.
 func (h *hearing) loadedTheHole(f *fault, replica string) bool {
 	if f.kind != report.Skipped {
 		return false
@@ -449,11 +447,7 @@ func (h *hearing) loadedTheHole(f *fault, replica string) bool {
 			return r.Kind == history.Event && r.ID == h.events[f.event].id
 		})
 	}
-	room := cmp.Or(h.whole, h.Judge)
-	overdue := func(l *lineage) bool {
-		return l.replica == f.planted.Replica && l.passes(f.planted) && room.abandonsAnOldHole(l, h.events[f.event].id)
-	}
-	return comesAfter(f.planted) && !slices.ContainsFunc(room.lineages, overdue) && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
+	return comesAfter(f.planted) && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
 		return s.Moment != nil && s.Replica == replica && isRestore(s.Moment) && !comesAfter(s.Moment)
 	})
 }

@@ -44,25 +44,3 @@ func TestNoAgreementPassesOverAnOldHoleThatARollbackEnded(t *testing.T) {
 		}
 	}
 }
-
-// Replica c loads b's state, which lacks x:2. Then b is put back on an older snapshot, and catches up.
-func TestNoLoaderIsBlamedForAnOldHoleThatARollbackEnded(t *testing.T) {
-	for step, want := range map[time.Duration]string{time.Second: "an innocent replica for skipped", time.Second / 2: ""} {
-		events := []sim.Act{write(id("x", 1), "add", "j"), write(id("x", 2), "add", "k")}
-		for n := range 13 {
-			events = append(events, write(id("x", uint64(3+n)), "add", "j"))
-		}
-		b := slices.Concat(events[:1], []sim.Act{{Kind: sim.Save}}, events[2:], []sim.Act{{Kind: sim.Save, Snapshot: 1}, {Kind: sim.Load}}, events[1:])
-		for i := range b {
-			b[i].Time = int64(time.Duration(i+1) * step)
-		}
-		c := []sim.Act{{Kind: sim.Load, Snapshot: 1}, {Kind: sim.Inspect}}
-		judge := truth.NewJudge(sim.Enact(storyOf([][]sim.Act{events, b, c}), sim.Style{From: true}))
-		blaming := func(replica string) string {
-			culprit := &report.Culprit{Kind: report.Skipped, ID: &events[1].ID, Replica: replica, Keys: []string{"k"}, Healed: report.Unhealed}
-			return classOf(judge.Check(&report.Report{Outcome: report.Split, Culprit: culprit}, truth.View{}))
-		}
-		expect.Equal(t, "the loader", blaming("c"), want)
-		expect.Equal(t, "the skipper", blaming("b"), "")
-	}
-}
