@@ -15,3 +15,5 @@
 **Cost.** A `record` that is killed after a hang stays silent until it is sealed, even if nothing waited. The segment's label gains eight bytes, which earlier releases ignore.
 
 **Tests.** `TestASpoolWhoseOwnerHungBeforeItWasKilledAnswersForNobody` and `TestARecordThatIsStoppedWhileItsReaderHangsLeavesItsSpoolPartial` in `internal/send/feed`, and `TestASpoolIsPartialIfItsOwnerDiedLongAfterItsLastRead` in `internal/send/spool`. `TestOpenBugASpoolWhoseOwnerWasKilledOverAnUnreadLineAnswersForNobody` is expected to fail.
+
+**A race in that fix.** Its test failed in CI, and then in 46 runs of 300. The system can detach a dead owner a moment after its lock is free, and another recorder's look can be the last detachment. The death then went unjudged. Now any detachment that leaves nobody attached dates it, and failing that the adopter's own time does. Neither is earlier than the death. `TestALookThatOutlastsTheOwnerHidesNoHang` failed without this, and the first test is unchanged.

@@ -33,13 +33,21 @@ func createShared(t token) ([]byte, error) {
 	return whole, os.NewSyscallError("shmat", err)
 }
 
+// attachShared is for a segment whose owner has died. The system may take a moment to detach that, and then has no time for it yet.
 func attachShared(t token) ([]byte, error) {
 	id, err := unix.SysvShmGet(t.key(), 0, 0)
 	if err != nil {
 		return nil, err
 	}
-	return attach(id)
+	whole, err := attach(id)
+	if err == nil && bytes.HasPrefix(whole, []byte(magic)) {
+		noteDeath(whole, time.Now())
+	}
+	return whole, err
 }
+
+// clockTick is how far behind the clock may be by which the system dates a detachment.
+const clockTick = 10 * time.Millisecond
 
 // attach is for every look into another's segment, since that erases the system's note of when its owner died.
 func attach(id int) ([]byte, error) {
@@ -48,8 +56,10 @@ func attach(id int) ([]byte, error) {
 		return nil, fs.ErrPermission
 	}
 	whole, err := unix.SysvShmAttach(id, 0, 0)
-	if err == nil && about.Dtime > 0 && about.Lpid == about.Cpid && bytes.HasPrefix(whole, []byte(magic)) {
-		noteDeath(whole, time.Unix(about.Dtime, 0))
+	// If another was looking in as the owner died, the last detachment is that one's, and no earlier than the death.
+	hasDied := about.Dtime > 0 && (about.Lpid == about.Cpid || about.Nattch == 0)
+	if err == nil && hasDied && bytes.HasPrefix(whole, []byte(magic)) {
+		noteDeath(whole, time.Unix(about.Dtime, 0).Add(clockTick))
 	}
 	return whole, err
 }

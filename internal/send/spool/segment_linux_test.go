@@ -2,6 +2,7 @@ package spool
 
 import (
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,4 +59,28 @@ func TestASpoolIsPartialIfItsOwnerDiedLongAfterItsLastRead(t *testing.T) {
 		Equal(t, "whether it may lack a run, after "+ago, orphan.Partial(), isPartial)
 		Check(errors.Join(orphan.Close(), successor.Close()))
 	}
+}
+
+func TestALookThatOutlastsTheOwnerHidesNoHang(t *testing.T) {
+	const ownerIn = "SPOOL_TEST_OWNER_IN"
+	if dir := os.Getenv(ownerIn); dir != "" {
+		s := Must(Create(dir, "here", 1<<20))
+		<-s.Named()
+		s.SetLastRead(time.Now().Add(-time.Minute))
+		Must(os.Stdout.Write(s.segment.token[:]))
+		_, _ = os.Stdin.Read(make([]byte, 1))
+		unix.Exit(0)
+	}
+	dir := t.TempDir()
+	owner := exec.CommandContext(t.Context(), Must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	owner.Env = append(os.Environ(), ownerIn+"="+dir)
+	in, out := Must(owner.StdinPipe()), Must(owner.StdoutPipe())
+	Check(owner.Start())
+	var owned token
+	Must(io.ReadFull(out, owned[:]))
+	look := Must(attach(Must(unix.SysvShmGet(owned.key(), 0, 0))))
+	Check(errors.Join(in.Close(), owner.Wait(), detachShared(look)))
+	orphan := Must(Adopt(dir, "here"))[0]
+	Equal(t, "whether it may lack a run", orphan.Partial(), true)
+	Check(orphan.Close())
 }
