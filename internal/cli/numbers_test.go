@@ -219,6 +219,14 @@ func TestAReplayOnDecimalsThatMayBeRoundedIsNeitherADifferenceNorAState(t *testi
 	exact.ask(ledger{}, 0, "12345678901234.567", "rebuild", "r", "a")
 }
 
+func TestDigitsInATextAreNeverTakenForRounded(t *testing.T) {
+	const given, stored = `{"x":0.30000000000000004,"zip":"02134"}`, `{"x":0.30000000000000004,"zip":"2134"}`
+	opening := `{"room":"r","replica":"a","restore":{"cut":{},"state":{}}}` + "\n"
+	c := captureOf(t, opening+setting("a", given, stored))
+	c.run("", 1, "differs", "compare", "r")
+	c.run("", 0, `"02134"`, "rebuild", "r", "a")
+}
+
 func TestOpenBugRebuildKeepsAnExactLoadOfARoundedDecimal(t *testing.T) {
 	OpenBug(t, "rounded-decimals-are-rebuilt-wrongly")
 	c := captureOf(t, ledgerLines(0, 1))

@@ -8,7 +8,7 @@ Status: fixed in part.
 
 **Cause.** The recorder stores such a decimal as its double's shortest form. Only verdicts asked whether that may explain a replay's miss.
 
-**Fix.** `compare` and `rebuild` ask too, and refuse a replay that misses only last digits.
+**Fix.** `compare` and `rebuild` ask too, and refuse a replay that misses only last digits. A model tester then showed that this also refused damaged digits in a text, such as `"2134"` for `"02134"`, so texts must now be equal (`TestDigitsInATextAreNeverTakenForRounded`). Whole numbers that differ by a part in 10^13, beside a long double, are still refused.
 
 **Cost.** One more replay of each wrong record that has a long number. A build that really changes only the last digits of doubles is now refused, where it was `differs`, and its rooms can't be rebuilt. `bisect` already left those `undecided`.
 

@@ -223,7 +223,7 @@ func (x *examination) replay(e *timeline.Entry, wants replay.Wants, held *record
 	}
 	switch judged := result.Verdict(); {
 	case judged == replay.Wrong:
-		if barely, err := x.replayer.MissesOnlyLastDigits(e); barely || err != nil {
+		if barely, err := x.replayer.MissesOnlyNumbers(e, result); barely || err != nil {
 			return finding{verdict: replay.Unknown, why: replay.ErrLastDigits}, err
 		}
 		return finding{verdict: judged, keys: result.Departures()}, nil

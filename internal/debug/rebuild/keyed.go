@@ -200,7 +200,7 @@ func (k *keyed) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
 	}
 	if err == nil && foundAsRecorded && result.Verdict() == replay.Wrong {
 		var barely bool
-		if barely, err = k.replayer.MissesOnlyLastDigits(e); barely {
+		if barely, err = k.replayer.MissesOnlyNumbers(e, result); barely {
 			err = cmp.Or(err, replay.ErrLastDigits)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -143,8 +144,22 @@ func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
 	return result.onItsKeys(), result.After, nil
 }
 
-// ErrLastDigits says why a replay that MissesOnlyLastDigits decides nothing.
+// ErrLastDigits says why a replay that MissesOnlyNumbers decides nothing.
 var ErrLastDigits = errors.New("the reducer differs from the record only in the last digits of numbers that may have been rounded; record with exact decimals if they aren't doubles")
+
+// quoted finds the names and texts in JSON.
+var quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// MissesOnlyNumbers is MissesOnlyLastDigits for a wrong result that has each of its record's names and texts, with their digits.
+func (r *Replayer) MissesOnlyNumbers(e *timeline.Entry, result Result) (bool, error) {
+	for i, after := range result.After {
+		recorded := e.Change(result.Record.Changes[i].Key)
+		if recorded != nil && !slices.EqualFunc(quoted.FindAll(after.Seen, -1), quoted.FindAll(recorded.After, -1), bytes.Equal) {
+			return false, nil
+		}
+	}
+	return r.MissesOnlyLastDigits(e)
+}
 
 // MissesOnlyLastDigits reports whether a replay gives a record's outcome but for errors that a printer, or the rounding of its inputs, may explain.
 func (r *Replayer) MissesOnlyLastDigits(e *timeline.Entry) (bool, error) {
