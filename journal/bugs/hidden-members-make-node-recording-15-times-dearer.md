@@ -10,4 +10,6 @@
 
 **Test.** `integrations/node/test/classes.test.ts` counts the listings.
 
-**Cost.** A getter that is added to a class after the process has recorded one of its instances isn't noted.
+**A bug of that fix.** A model tester showed that a getter which a class gained later was never noted, so `compare` said `reproduced` of a damaged room. A prototype's names are now counted each time, and it is read again if that count has changed. The test of reading a class once therefore counts looks at its members, and no longer listings of its names.
+
+**Cost.** That count, for each instance. A getter that takes a method's place isn't noted.

@@ -82,14 +82,15 @@ function fieldsOf(holder: object, isWanted: (name: string) => boolean = () => tr
   return Object.getOwnPropertyNames(holder).filter((name) => isWanted(name) && typeof Object.getOwnPropertyDescriptor(holder, name)?.value !== "function");
 }
 
-const fieldsByPrototype = new WeakMap<object, string[]>();
+const fieldsByPrototype = new WeakMap<object, { names: number; fields: string[] }>();
 
-/** A prototype with methods is a class's, and is read once. Any other may be data, which changes. */
+/** A prototype with methods is a class's, and is read again only once it has gained or lost a name. Any other may be data, which changes. */
 function inheritedFields(prototype: object): string[] {
-  let fields = fieldsByPrototype.get(prototype);
-  if (fields) return fields;
-  fields = fieldsOf(prototype);
-  if (fields.length < Object.getOwnPropertyNames(prototype).length) fieldsByPrototype.set(prototype, fields);
+  const names = Object.getOwnPropertyNames(prototype).length;
+  const known = fieldsByPrototype.get(prototype);
+  if (known?.names === names) return known.fields;
+  const fields = fieldsOf(prototype);
+  if (fields.length < names) fieldsByPrototype.set(prototype, { names, fields });
   return fields;
 }
 
