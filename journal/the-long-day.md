@@ -81,3 +81,24 @@ The time on disk and in the network wasn't measured in these runs. The gains wer
 | Pages that are refused | 0.5 to 3.1% | They weren't traced at this size. Smaller runs' were mostly of loads with no `from`. |
 
 One machine doesn't hold the day, so it hasn't been run on separate ones since, and the loss in the run that filled its disks stays unknown.
+
+## After the later fixes
+
+The same command with seeds 8401 to 8403, in turn on 32 cores. The host took up to 15 cores from the first run of 24e25f30, so that says nothing. A page's and an acknowledgement's figures are of the worst quarter.
+
+| | 24e25f30 | f8f93a68 |
+| --- | --- | --- |
+| Logs lost or changed | 0, 0, 0 | 0, 0, 0 |
+| **Wrong answers** | 0, 1, 0 | 0, **7**, 0 |
+| Questions that ran out of time or failed | 41, 0, 4 | 2, 1, 2 |
+| Splits unlisted | 33, 1, 3 | 5, 4, 3 |
+| A split is listed, p99, s | 161, 29, 36 | 68, 49, 32 |
+| A page's p99, s | 12.4, 1.3, 5.1 | 1.8, 1.3, 1.2 |
+| An acknowledgement's p99, s | 22, 0.97, 1.07 | 0.85, 0.86, 0.91 |
+| The sweeper's longest lag, s | 186, 109, 91 | 93, 55, 84 |
+| The nodes' µs a record | 19.7, 13.7, 12.9 | 14.3, 12.9, 12.7 |
+
+So the fixes cost no speed that these runs can show. The wrong answers are all of seed 8402, and none is traced. Their reports weren't kept.
+
+- Six were questions with `--until`, up to a healthy room's close. The one that was printed "agrees without comparing replica-a up to position 153912", in room `4.1`. No run of 24e25f30 had that, so **it may be a regression**. In an old room such a question also has `--since`, which 9cdff295 and 86d893a5 made faster.
+- One `--live` page in room `86.1` named an `order` split, not proved to last, where the fault was of another kind. So [the cause that was mended](bugs/a-loading-replica-revives-an-old-split.md) is not the only one. 24e25f30 named a `content` split likewise, after an incident.
