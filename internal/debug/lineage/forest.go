@@ -162,7 +162,7 @@ func (f *Forest) findLives(known []Link) (stored []*Link, _ error) {
 	return stored, nil
 }
 
-// linksOf takes a log's links from those of it and later logs. It leaves out one that is of another floor.
+// linksOf takes a log's links from those of it and later logs. It leaves out one that is of another floor, or of a gap that no longer ends there.
 func linksOf(log *timeline.Log, known []Link) (own, later []Link) {
 	for len(known) > 0 && known[0].Begins.Replica < log.Replica {
 		known = known[1:]
@@ -172,12 +172,22 @@ func linksOf(log *timeline.Log, known []Link) (own, later []Link) {
 		count++
 	}
 	own, later = known[:count], known[count:]
+	isStale := func(link *Link) bool { return link.Unread && !resumesAfter(log, link.Begins.Pos) }
 	for i := range own {
-		if own[i].AtFloor && own[i].Begins.Pos != log.Expired {
-			return slices.DeleteFunc(slices.Clone(own), func(link Link) bool { return link.AtFloor && link.Begins.Pos != log.Expired }), later
+		if isStale(&own[i]) {
+			return slices.DeleteFunc(slices.Clone(own), func(link Link) bool { return isStale(&link) }), later
 		}
 	}
 	return own, later
+}
+
+// resumesAfter reports whether a position is the last that has expired, or the last of a missing range.
+func resumesAfter(log *timeline.Log, pos history.Pos) bool {
+	if pos <= log.Expired {
+		return pos == log.Expired
+	}
+	lacking := log.Lacks(pos, pos)
+	return len(lacking) > 0 && cmp.Or(lacking[0].To, log.End) == pos
 }
 
 // livesOf also begins a life at the check which says where a replica stands after a gap.

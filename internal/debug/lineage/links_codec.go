@@ -30,7 +30,7 @@ const (
 type linkFlags [11]*bool
 
 func (l *Link) flags() linkFlags {
-	return linkFlags{&l.AtFloor, &l.Sure, &l.Guessed, &l.Contested, &l.Attached, &l.Doubted, &l.Occupied, &l.Inferred, &l.Nameless, &l.Faithful, &l.Unholed}
+	return linkFlags{&l.Unread, &l.Sure, &l.Guessed, &l.Contested, &l.Attached, &l.Doubted, &l.Occupied, &l.Inferred, &l.Nameless, &l.Faithful, &l.Unholed}
 }
 
 func (l *Link) counts() [5]*uint64 {
