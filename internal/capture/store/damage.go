@@ -111,7 +111,9 @@ func (s *Store) unlist(id RunID, e entry, why loss, kept ...entry) error {
 	// Its bytes may be readable again some day, so a hand-off must try them, and an erasure must know that they are another room's.
 	if why != lapsed && s.shelf.mayHold(e.at) {
 		changes = append(changes, func(batch index.Batch) {
-			batch.Set(e.at.append(appendPos(runPrefix(index.LostKeys, id), e.To)), field.Uints(nil, uint64(e.From)))
+			for _, part := range lost { // and not the whole entry, whose key a later loss of the rest would take
+				batch.Set(e.at.append(appendPos(runPrefix(index.LostKeys, id), part.To)), field.Uints(nil, uint64(part.From)))
+			}
 		})
 	}
 	return errors.Join(

@@ -412,6 +412,23 @@ func TestLostBlocksAreTriedAgainAfterARestart(t *testing.T) {
 	})
 }
 
+func TestABlockThatIsLostInTwoStepsIsTriedAgainForBoth(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s, l := openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 30)
+		s.shelve(l, 1, 30, 30)
+		whole := entriesOf(s.Store, l)[0]
+		rest := whole
+		rest.From = 21
+		Check(errors.Join(s.unlist(idOf(l, 1), whole, unspelled, rest), s.lose(idOf(l, 1), rest)))
+		Check(errors.Join(s.Import([]Block{blockOf(l, 1, 21, 30)}), s.Flush(t.Context()), s.Close()))
+		s = openShort(t, fs)
+		Equal(t, "damaged", holdingOf(s.Store, l, 1).Damaged, history.Between(1, 20))
+		Check(s.Reread(t.Context()))
+		wantWhole(t, s.Store, l, 1)
+	})
+}
+
 func TestDraftsAreSpelledOutOnlyWhileThereIsRoomToSpare(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		opened := Must(Open(Options{Dir: "data", FS: vfs.NewMem(), Memory: 16 << 20, Level: shortLevel, SpellsDrafts: true}))

@@ -6,7 +6,7 @@ import "github.com/cockroachdb/pebble/v2"
 // big-endian. The files named here are those of package index, which encode the values.
 const (
 	ClaimKeys = 'c' // room, replica, epoch: a long claim (runs.go)
-	LostKeys  = 'd' // room, replica, epoch, last position, location: the first position of an entry that was lost
+	LostKeys  = 'd' // room, replica, epoch, last position, location: the first position of a range that was lost there
 	EntryKeys = 'e' // room, replica, epoch, last position, latest second, oldest period: a row of entries (entry.go)
 
 	// These change all the time. As neighbours they give tables that overlap none of the others.
