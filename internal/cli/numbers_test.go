@@ -227,9 +227,16 @@ func TestDigitsInATextAreNeverTakenForRounded(t *testing.T) {
 	c.run("", 0, `"02134"`, "rebuild", "r", "a")
 }
 
-func TestOpenBugRebuildKeepsAnExactLoadOfARoundedDecimal(t *testing.T) {
-	OpenBug(t, "rounded-decimals-are-rebuilt-wrongly")
+func TestRebuildSetsNoExactLoadAsideForARoundedDecimal(t *testing.T) {
 	c := captureOf(t, ledgerLines(0, 1))
 	c.run(ledgerLines(1, 4), 0, "saved", "record", "--exact-decimals")
-	c.ask(ledger{}, 0, "12345678901234.567", "rebuild", "r", "a")
+	c.ask(ledger{}, 3, "give --since b:4 ", "rebuild", "r", "a")
+	c.ask(ledger{}, 3, "give --since b:4 ", "rebuild", "r", "b", "--since", "b:3")
+	c.ask(ledger{}, 0, "12345678901234.567", "rebuild", "r", "a", "--since", "b:4")
+}
+
+func TestRebuildStillLeavesOutADriftOfShortNumbersWhereDecimalsBecomeExact(t *testing.T) {
+	c := captureOf(t, `{"room":"r","replica":"a","restore":{"cut":{},"state":{"k":1.5}}}`+"\n")
+	c.run(`{"room":"r","replica":"a","check":{"cut":{},"state":{"k":2.5}}}`+"\n", 0, "saved", "record", "--exact-decimals")
+	c.ask(ledger{}, 0, `{"k":1.5}`, "rebuild", "r", "a")
 }

@@ -283,8 +283,15 @@ func (s slipsOnce) Apply(e reducer.Event, keys []history.Change) error {
 	return s.Reducer.Apply(e, keys)
 }
 
-func TestOpenBugCompareKeepsAnotherOutcomeThatItSawOnce(t *testing.T) {
-	OpenBug(t, "compare-sees-another-outcome-and-says-reproduced")
+func TestARebuildKeepsNoOutcomeThatCameOnlyOnce(t *testing.T) {
+	slipping := slipsOnce{id: history.ID{Origin: "u", Seq: 2}, hasSlipped: new(atomic.Bool)}
+	room := roomOf(counted("a", states("restore", 0, 1, ""), adds("u:1", 1, 2), adds("u:2", 2, 3)))
+	if got := rebuilt(t, room, "a", slipping); !strings.Contains(got, "two outcomes") {
+		t.Errorf("got %s, want a refusal for two outcomes", got)
+	}
+}
+
+func TestCompareKeepsAnotherOutcomeThatItSawOnce(t *testing.T) {
 	var records []string
 	for i := range 320 {
 		records = append(records, adds(fmt.Sprint("u:", i+1), i+1, i+2))
@@ -293,6 +300,7 @@ func TestOpenBugCompareKeepsAnotherOutcomeThatItSawOnce(t *testing.T) {
 	found := compareAll(t, roomOf(counted("a", records...)), slipping)[0]
 	Equal(t, "it has slipped", slipping.hasSlipped.Load(), true)
 	Equal(t, "the outcome", found.Outcome, compare.Differs)
+	Equal(t, "it is nondeterministic", found.Nondeterministic, true)
 }
 
 func TestAnEventOfARareKindDoesNotPassByLuck(t *testing.T) {
@@ -300,6 +308,29 @@ func TestAnEventOfARareKindDoesNotPassByLuck(t *testing.T) {
 		var records []string
 		for i := range 320 { // whose ids must leave room for the other fields' words
 			fields := cmp.Or(map[int]string{301: rare}[i], fmt.Sprintf(`"n":1,"by":"id-%d","how":"usual"`, i))
+			records = append(records, strings.Replace(adds(fmt.Sprint("u:", i+1), i+1, i+2), `"n":1`, fields, 1))
+		}
+		lucky := fickleOnce{fickle{calls: new(atomic.Int64), isLucky: true}, history.ID{Origin: "u", Seq: 302}}
+		found := compareAll(t, roomOf(counted("a", records...)), lucky)[0]
+		Equal(t, name, fmt.Sprint(found.Outcome, found.Nondeterministic), fmt.Sprint(compare.Differs, true))
+	}
+}
+
+func TestIDsCrowdNoRareKindOutOfTheSample(t *testing.T) {
+	cells := func(i int) string {
+		var fields []string
+		for cell := range 40 {
+			fields = append(fields, fmt.Sprintf(`"c%d":"v%d"`, cell, i))
+		}
+		return strings.Join(fields, ",")
+	}
+	for name, fieldsOf := range map[string]func(how string, i int) string{
+		"a pair":  func(how string, i int) string { return fmt.Sprintf(`"n":1,"call":[%q,"id-%d"]`, how, i) },
+		"a table": func(how string, i int) string { return fmt.Sprintf(`"n":1,"how":%q,"cells":{%s}`, how, cells(i)) },
+	} {
+		var records []string
+		for i := range 320 {
+			fields := fieldsOf(cmp.Or(map[int]string{301: "merge"}[i], "usual"), i)
 			records = append(records, strings.Replace(adds(fmt.Sprint("u:", i+1), i+1, i+2), `"n":1`, fields, 1))
 		}
 		lucky := fickleOnce{fickle{calls: new(atomic.Int64), isLucky: true}, history.ID{Origin: "u", Seq: 302}}

@@ -10,9 +10,9 @@
 
 **Cost.** Up to 8,192 more replays a query. A 7 MB export of an old room took 3.8 to 4.1 s on four shared cores, before and after.
 
-**What is left** is an event that looks like the others, and has two outcomes only by its numbers or by the state that it meets. No number of replays ends that: a single event with even odds passes eight of them once in 256 times. Repeating every event would cost eight times the replays, and `TestCompareReplaysARecordOnceForAllReplicas` holds a comparison to 1.5.
+**Fixed later: payloads full of ids.** A model tester found rare kinds that the sample missed. In `["merge","id7"]` the ids used up the array's 64 words, and an object of 40 cells with ids used up the 1,024 traits. Those passed in 12 and 9 of 12 runs. An array's first three elements now have words of their own, and each depth has its own 1,024 traits. That allows about 25,000 replays a query. `TestIDsCrowdNoRareKindOutOfTheSample` failed without it.
 
-A tester also found rare kinds that the sample misses. In `["merge","id7"]` the ids use up the array's 64 words, and an object of 40 cells with ids uses up the 1,024 traits. Those passed in 12 and 9 of 12 runs.
+**What is left** is an event that looks like the others, and has two outcomes only by its numbers or by the state that it meets. No number of replays ends that: a single event with even odds passes eight of them once in 256 times. Repeating every event would cost eight times the replays, and `TestCompareReplaysARecordOnceForAllReplicas` holds a comparison to 1.5.
 
 **What to do.** Compare a longer range, or compare again.
 

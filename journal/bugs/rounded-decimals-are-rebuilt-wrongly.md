@@ -1,6 +1,4 @@
-# Decimals that the recorder rounded are rebuilt wrongly (open)
-
-Status: fixed in part.
+# Decimals that the recorder rounded were rebuilt wrongly
 
 **Found by** a model tester of the clients and the readers.
 
@@ -12,6 +10,8 @@ Status: fixed in part.
 
 **Cost.** One more replay of each wrong record that has a long number. A build that really changes only the last digits of doubles is now refused, where it was `differs`, and its rooms can't be rebuilt. `bisect` already left those `undecided`.
 
-**What is open.** If the flag is given later, the next run's opening restore has the exact value. `rebuild` takes that for a change that no event made, leaves it out with a note, and goes on from the rounded one. It would have to prefer a restore that differs from its state only by rounding. That wasn't tried.
+**Fixed later: a flag that is given late.** The next run's opening restore has the exact value. `rebuild` took that for a change that no event made, left it out with a note, and went on from the rounded one. It now follows each record's rule for decimals. While the state rests on records of two rules, it refuses a change that no event made if the value has a long number, or if only a hash shows it. The refusal offers the `--since` that starts from that restore. To load the restore by itself would be wrong where an earlier event was mended from rounded values.
 
-**Test.** `TestAReplayOnDecimalsThatMayBeRoundedIsNeitherADifferenceNorAState` in `internal/cli` failed without the fix. `TestOpenBugRebuildKeepsAnExactLoadOfARoundedDecimal` is expected to fail, and the script still shows for that room.
+That costs a refusal where a long number really drifted at such a change of rule.
+
+**Test.** `TestAReplayOnDecimalsThatMayBeRoundedIsNeitherADifferenceNorAState` and `TestRebuildSetsNoExactLoadAsideForARoundedDecimal` in `internal/cli` failed without the fixes. The second replaces a test that was expected to fail, and asked for the exact balance with no `--since`.

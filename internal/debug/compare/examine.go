@@ -172,7 +172,7 @@ func (x *examination) decide(log *timeline.Log, doubts []doubt) error {
 		if err != nil {
 			return err
 		}
-		found, err := x.replay(e, d.wants, &held)
+		found, err := x.replay(e, d, &held)
 		if found.verdict != replay.Right && !e.Changed() && err == nil {
 			switch stood, err = progressBefore(e, stood); {
 			case err != nil:
@@ -186,6 +186,8 @@ func (x *examination) decide(log *timeline.Log, doubts []doubt) error {
 		switch {
 		case err != nil:
 			return err
+		case found.verdict == replay.Wrong && found.varies:
+			x.noteVarying(e)
 		case found.verdict == replay.Wrong:
 			x.found.add(e, found.keys)
 		case found.verdict == replay.Unknown:
@@ -200,22 +202,23 @@ type finding struct {
 	verdict replay.Verdict
 	keys    []string // for which the reducer gives other values
 	why     error    // it is unknown
+	varies  bool     // it is wrong since it was so once, and right another time
 }
 
 // replay holds a record against the reducer, with whatever other keys of its replica that asks for. A log's records must come in order.
-func (x *examination) replay(e *timeline.Entry, wants replay.Wants, held *recordedState) (finding, error) {
+func (x *examination) replay(e *timeline.Entry, d doubt, held *recordedState) (finding, error) {
 	x.deciding.Lock()
 	defer x.deciding.Unlock()
-	if x.sound.has(fingerprint(x.seed, e.Record)) {
+	if !d.missed && x.sound.has(fingerprint(x.seed, e.Record)) {
 		return finding{verdict: replay.Right}, nil
 	}
 	state := held.before(e)
-	if wants != (replay.Wants{}) {
+	if d.wants != (replay.Wants{}) {
 		if mark, known, err := held.fingerprint(); err != nil || known && x.sound.has(mark) {
 			return finding{verdict: replay.Right}, err
 		}
 	}
-	result, err := x.replayer.RunWith(e, replay.Before(e), wants, state)
+	result, err := x.replayer.RunWith(e, replay.Before(e), d.wants, state)
 	if errors.Is(err, replay.ErrLacksKey) {
 		return finding{verdict: replay.Unknown, why: err}, nil
 	} else if err != nil {
@@ -231,6 +234,8 @@ func (x *examination) replay(e *timeline.Entry, wants replay.Wants, held *record
 		return finding{verdict: judged, why: errNoSnapshot}, nil
 	case judged == replay.Unknown:
 		return finding{verdict: judged, why: errGuessed}, nil
+	case d.missed:
+		return x.judgeSecondTry(e)
 	case !held.wasAsked:
 		x.sound.add(fingerprint(x.seed, e.Record))
 	default:

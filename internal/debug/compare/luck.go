@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // A reducer may give two outcomes from one input, and so differ or pass by luck. To repeat every replay would
@@ -47,11 +48,26 @@ func (x *examination) repeat(log *timeline.Log, picks []history.Pos) error {
 		if varies, err := x.varies(e, &held, time.Now()); err != nil {
 			return err
 		} else if varies {
-			x.found.add(e, nil)
-			x.replayer.TakeAsVarying(e.ID)
+			x.noteVarying(e)
 		}
 	}
 	return nil
+}
+
+func (x *examination) noteVarying(e *timeline.Entry) {
+	x.found.add(e, nil)
+	x.replayer.TakeAsVarying(e.ID)
+}
+
+// judgeSecondTry is for a record that the screen's replay missed, and the next one gave. That is two outcomes
+// from one input, unless the screen missed it only by not knowing how an earlier release rounded numbers.
+func (x *examination) judgeSecondTry(e *timeline.Entry) (finding, error) {
+	if e.Rounding != canon.Printed {
+		if again, err := replayAlone(x.replayer, &timeline.Entry{Record: e.Record}); err != nil || again.Verdict() != replay.Right {
+			return finding{verdict: replay.Right}, err
+		}
+	}
+	return finding{verdict: replay.Wrong, varies: true}, nil
 }
 
 // repeatFirst notes whether the first difference has several outcomes.
@@ -74,6 +90,5 @@ func (x *examination) varies(e *timeline.Entry, held *recordedState, deadline ti
 	} else if err != nil {
 		return false, err
 	}
-	done, err := x.replayer.Repeat(result.Record, result.Before, deadline)
-	return done.Varied, err
+	return x.replayer.Varies(result, deadline)
 }

@@ -44,6 +44,8 @@ type doubt struct {
 	id  history.ID
 	// wants is what its replay has asked for, if it has had one.
 	wants replay.Wants
+	// missed says that it has had one, which needed nothing more and didn't give the record.
+	missed bool
 }
 
 // screen is the timeline.Digest of one segment of a log. It clears the records that need no context to be found sound.
@@ -100,10 +102,7 @@ func (s *screen) replay(replayer *replay.Replayer, seat, task int) {
 		return
 	}
 	s.seats[seat] = timeline.Entry{Record: r}
-	result, err := replayer.Run(&s.seats[seat], replay.Before(&s.seats[seat]))
-	if err == nil && listsAllKeys(r) {
-		result, err = replayer.Fetch(result, foundBy(r))
-	}
+	result, err := replayAlone(replayer, &s.seats[seat])
 	if errors.Is(err, replay.ErrLacksKey) {
 		s.suspect(r)
 		return
@@ -113,10 +112,19 @@ func (s *screen) replay(replayer *replay.Replayer, seat, task int) {
 		s.sound.add(fingerprint(s.seed, r))
 		return
 	}
-	s.doubts = append(s.doubts, doubt{r.Pos, ownID(r.ID), result.Wants()})
+	s.doubts = append(s.doubts, doubt{r.Pos, ownID(r.ID), result.Wants(), !result.Asks() && !result.IsGuess()})
 	if verdict == replay.Wrong && r.Changed() {
 		s.failed[ownID(r.ID).Origin] = r.ID.Seq
 	}
+}
+
+// replayAlone gives an event only what its record has.
+func replayAlone(replayer *replay.Replayer, e *timeline.Entry) (replay.Result, error) {
+	result, err := replayer.Run(e, replay.Before(e))
+	if err == nil && listsAllKeys(e.Record) {
+		return replayer.Fetch(result, foundBy(e.Record))
+	}
+	return result, err
 }
 
 func (s *screen) suspect(r *history.Record) {

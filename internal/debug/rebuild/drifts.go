@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // mostDrifts bounds those that the note names.
@@ -20,6 +22,26 @@ type drifts struct {
 	isWhole bool
 	named   []string
 	count   int
+
+	rules rules
+	// mayBeRounding is the refusal for the first that may be no change, but the digits which one run has stored and another hasn't.
+	mayBeRounding error
+}
+
+// rules follows how a path's runs have stored decimals.
+type rules struct {
+	last         rule
+	isMet, mixed bool // mixed: the state rests on records of two
+}
+
+type rule struct {
+	rounding canon.Rounding
+	isExact  bool
+}
+
+func (r *rules) meet(e *timeline.Entry) {
+	next := rule{e.Rounding, e.HasExactDecimals()}
+	r.last, r.isMet, r.mixed = next, true, r.mixed || r.isMet && next != r.last
 }
 
 func newDrifts(start map[string]history.StateHash, isWhole bool) *drifts {
@@ -36,6 +58,7 @@ func sumOf(hashes map[string]history.StateHash) (sum history.StateHash) {
 // take follows a record, and reports whether it shows one.
 func (d *drifts) take(e *timeline.Entry) bool {
 	count := d.count
+	d.rules.meet(e)
 	for _, c := range e.Changes {
 		found := c.After
 		if e.Kind == history.Event {
@@ -43,6 +66,7 @@ func (d *drifts) take(e *timeline.Entry) bool {
 		}
 		if left, isKnown := d.left[c.Key]; left != history.KeyHash(c.Key, found) && (isKnown || !d.isWhole) {
 			d.note(e, c.Key)
+			d.doubtDigits(e, !d.isWhole && replay.MayBeRounded(found))
 		}
 		d.set(c.Key, history.KeyHash(c.Key, c.After))
 	}
@@ -55,12 +79,27 @@ func (d *drifts) take(e *timeline.Entry) bool {
 				d.set(key, history.StateHash{})
 			}
 		}
-		d.sum = e.Extra.State
+		d.sum, d.rules.mixed = e.Extra.State, false
 	case e.Extra.State != d.sum:
 		d.note(e, "")
+		d.doubtDigits(e, true)
 		d.sum = e.Extra.State
+	default:
+		d.rules.mixed = false
 	}
 	return d.count > count
+}
+
+func (d *drifts) doubtDigits(e *timeline.Entry, mayHaveLongNumbers bool) {
+	if !d.rules.mixed || !mayHaveLongNumbers || d.mayBeRounding != nil {
+		return
+	}
+	advice := "give a --since after a check that lists a sound state"
+	if e.Kind != history.Event && e.Extra.Listed && e.Pos < e.Log.End {
+		advice = fmt.Sprintf("give --since %s:%d if that state was sound", e.Log.Replica, e.Pos+1)
+	}
+	d.mayBeRounding = fmt.Errorf("%w: position %d of replica %q finds another state than the records before it left, but those rounded decimals by another rule, which may be all that differs; %s",
+		ErrUnknown, e.Pos, e.Log.Replica, advice)
 }
 
 func (d *drifts) set(key string, hash history.StateHash) {

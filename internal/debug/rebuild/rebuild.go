@@ -182,6 +182,13 @@ func (r *rebuilder) begin() error {
 	if r.root.Attached {
 		r.mayRepeat = map[uint32]bool{}
 	}
+	if log := r.legs[0].Log; r.start.Pos > log.Expired && len(log.Lacks(r.start.Pos, r.start.Pos)) == 0 {
+		first, err := log.At(r.start.Pos)
+		if err != nil {
+			return err
+		}
+		r.drifts.rules.meet(first)
+	}
 	return nil
 }
 
@@ -193,6 +200,9 @@ func (r *rebuilder) take(records []*timeline.Entry) error {
 	for _, e := range records {
 		if r.drifts.take(e) && e.Kind == history.Restore {
 			changedLoad = e
+		}
+		if err := r.drifts.mayBeRounding; err != nil {
+			return err
 		}
 		if e.Kind != history.Event {
 			if err := r.passState(e); err != nil {

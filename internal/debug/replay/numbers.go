@@ -20,6 +20,9 @@ func formOf(e *timeline.Entry) canon.Form {
 // longNumber matches the least that two prints of one double have.
 var longNumber = regexp.MustCompile(`\d[\d.]{15}`)
 
+// MayBeRounded reports whether a value has a number long enough for a recorder's rule to decide its last digits.
+func MayBeRounded(value []byte) bool { return longNumber.Match(value) }
+
 // MayDifferInPrint reports whether an outcome departs from a record only in numbers that may be one double, printed in two ways.
 func MayDifferInPrint(e *timeline.Entry, after []Value) bool {
 	record, departs := cmp.Or(e.Original, e), false

@@ -81,13 +81,23 @@ func (x Result) onItsKeys() Verdict {
 // ErrVaries is the refusal for what rests on an event that has several outcomes.
 var ErrVaries = errors.New("the reducer isn't deterministic: it gives that event two outcomes from one input")
 
-// RequireOneOutcome repeats a replay as Repeat does, and fails with ErrVaries if it has two.
+// RequireOneOutcome fails with ErrVaries if a replay Varies.
 func (r *Replayer) RequireOneOutcome(x Result, deadline time.Time) error {
-	done, err := r.Repeat(x.Record, x.Before, deadline)
-	if done.Varied {
+	varies, err := r.Varies(x, deadline)
+	if varies {
 		return ErrVaries
 	}
 	return err
+}
+
+// Varies repeats a replay as Repeat does, and reports whether it has two outcomes. Its own may be the rare one, so that is held against one more.
+func (r *Replayer) Varies(x Result, deadline time.Time) (bool, error) {
+	done, err := r.Repeat(x.Record, x.Before, deadline)
+	if done.Varied || err != nil || x.Status != Sure || x.Record.Whole() {
+		return done.Varied, err
+	}
+	again, err := r.runKeyed(Result{Record: x.Record, Before: x.Before, spelling: x.spelling})
+	return err == nil && again.Status == Sure && departsFrom(again, x), err
 }
 
 // Departures returns the keys that aren't left as the record has them. One that it doesn't list must be as it was.
