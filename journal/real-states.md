@@ -139,7 +139,7 @@ The judge is inexact in three more places:
 
 The judge later came to check rank under every bound and loss, and `healed` under `--since` and retention. That found [one wrong answer](bugs/overwritten-drift-lasts-past-retention.md) at once. It gained three allowances, none with twins of its own: those for merged snapshots (`merged.go`), "not healed" beside a snapshot whose source has expired (`restoresFromLost`), and a drift with no replica just after a `whole` restore that has neither a hash nor `from` (`leavesOpen`).
 
-A hole in a lineage that its replica left is no skip if the replica then applies the event (`noteLateParents`). The judge used to demand that it be named, which is [a false culprit](bugs/crash-while-a-parent-is-late-blames-a-healthy-replica.md) if the event was only late, and the two leave the same records. It now rejects that name where the view shows the event come, and accepts either answer where it may not. Such a lineage's unequal matches are not demanded, but its other faults are.
+A hole in a lineage that its replica left is no skip if the replica then applies the event (`noteLateParents`). The judge used to demand that it be named, which is [a false culprit](bugs/crash-while-a-parent-is-late-blames-a-healthy-replica.md) if the event was only late, and the two leave the same records. It now rejects that name where the view shows the event come, and accepts either answer where it may not. Such a lineage's unequal matches are not demanded, but its other faults are. Where a snapshot lent the hole, [its age decides](bugs/rollback-moves-a-skip-to-its-loader.md) which name is accepted.
 
 ## Which allowances are still needed
 

@@ -8,7 +8,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -19,13 +19,14 @@ type collector struct {
 	private  []Sighting                        // those between two lives of one replica
 	finds    map[*facts.End]*firstFinds        // as far as they have been read
 	spoilers map[history.Place]*timeline.Entry // the answers of spoiler
-	applies  wait.Memo[holeIn, bool]           // whether a life's replica goes on to apply an event
-	skippers wait.Memo[holeIn, *lineage.Life]  // the answers of firstNeverToApply
+	delays   wait.Memo[holeIn, scope.Delay]    // what became of each on the life's replica
+	skippers wait.Memo[holeIn, skipper]        // the answers of firstToSkip
+	sequel   *scope.Sequel                     // and of pastGaps
 }
 
 // collectSightings returns the splits between compared lineages, without those that rest on a parent which only came late.
 func collectSightings(f *facts.Facts) (*findings, error) {
-	c := &collector{findings: &findings{Facts: f, BySplit: map[*judge.Split]*Finding{}}, known: map[Identity]*Finding{}, finds: map[*facts.End]*firstFinds{}}
+	c := &collector{findings: &findings{Facts: f, BySplit: map[*judge.Split]*Finding{}, untimed: map[*judge.Split]bool{}}, known: map[Identity]*Finding{}, finds: map[*facts.End]*firstFinds{}}
 	c.luckless = f.Replayer.HasVaried()
 	var paired, repeats []*judge.Incident
 	for _, incident := range f.Closed {

@@ -2,7 +2,6 @@ package finding
 
 import (
 	"bytes"
-	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -149,67 +148,4 @@ func (c *collector) lastReplayed(life *lineage.Life, through history.Pos) (_ *ti
 		}
 	}
 	return nil, false, nil
-}
-
-// whoSkipped returns a skip as it is, unless the replica that first went on without the event applied it in the end.
-// It had then only lent a snapshot while the event was late, and the skip is that of a loader which never got it.
-func (c *collector) whoSkipped(skip *judge.Split, incident *judge.Incident) (*judge.Split, error) {
-	lender := c.Extent.At(skip.Shown())
-	if lender == nil || len(lender.Copies) == 0 {
-		return skip, nil
-	}
-	var skippers []history.Place
-	for _, e := range c.Extent.Ends {
-		if !c.Holds(e, incident, skip.Side) {
-			continue
-		}
-		dot := c.Origins.Dot(skip.ID)
-		life, err := c.skippers.Get(holeIn{dot, lender, e.Life}, func() (*lineage.Life, error) { return c.firstNeverToApply(e.Life, lender, dot) })
-		switch {
-		case err != nil:
-			return nil, err
-		case life == nil:
-		case life.Log == lender.Log:
-			return skip, nil
-		default:
-			skippers = append(skippers, life.Begins)
-		}
-	}
-	if len(skippers) == 0 {
-		return skip, nil
-	}
-	moved := *skip
-	moved.At[skip.Side] = slices.MinFunc(skippers, judge.ComparePlaces)
-	return &moved, nil
-}
-
-// holeIn is an event that a lineage lacks from one life through another.
-type holeIn struct {
-	dot           history.Dot
-	from, through *lineage.Life
-}
-
-// firstNeverToApply returns the first life of a lineage, from some life of it on, whose replica never applies an event.
-// There is none if the lineage's last replica does.
-func (c *collector) firstNeverToApply(last, from *lineage.Life, dot history.Dot) (first *lineage.Life, _ error) {
-	hole := history.NewCut(c.Origins)
-	hole.Add(dot)
-	sequel := c.Sequel()
-	sequel.PastGaps = true // records outside the range can't refuse it
-	for life := last; life != nil; life = life.Source {
-		late, err := c.applies.Get(holeIn{dot, life, life}, func() (bool, error) {
-			applied, err := sequel.Applies(life, hole)
-			return applied.Size() > 0, err
-		})
-		switch {
-		case err != nil || late && life == last:
-			return nil, err
-		case !late:
-			first = life
-		}
-		if life == from {
-			return first, nil
-		}
-	}
-	return from, nil
 }

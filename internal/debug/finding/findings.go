@@ -21,7 +21,8 @@ type findings struct {
 	Incidents []*judge.Incident // those between compared lineages
 	BySplit   map[*judge.Split]*Finding
 
-	selfConvicted []history.Place // the records that show a cold drift for which no vote is needed
+	selfConvicted []history.Place       // the records that show a cold drift for which no vote is needed
+	untimed       map[*judge.Split]bool // the skips whose replicas MayOnlyHaveLent the hole
 
 	damaging  map[string][]*judge.Incident        // the answers of Damagers
 	differing map[[2]*facts.End][]*judge.Incident // and of Differences

@@ -26,7 +26,8 @@
 //   - Any: a snapshot with no `from`, or one that can't be read, came from where it is linked to (from, the source's records).
 //   - Skipped: a log with no opening restore hadn't applied the event before it began (an opening restore).
 //     No restore that applies it is this replica's move (from). A snapshot that claims it had it (except). It
-//     wasn't on its way when a seal cut the log short (a later --since).
+//     wasn't on its way when a seal cut the log short (a later --since). A replica that lent the hole, and got the event
+//     after a rollback, had gone without it for its grace (more records in that time).
 //   - Duplicate: the replica had the event, as only a cut says, and no restore in between lacked it (except,
 //     from).
 //   - Drift: a log with no opening restore began without that value (an opening restore). Two logs that open

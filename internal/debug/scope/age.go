@@ -35,13 +35,38 @@ func SeemsToLast(shown history.Place, life *lineage.Life) (bool, error) {
 			if err = cmp.Or(failed, err); err != nil {
 				return false, err
 			}
-			lasted += max(time.Duration(last.Time-first.Time), 0)
+			age, err := seemingAge(first, last)
+			if err != nil {
+				return false, err
+			}
+			lasted += age
 		}
 		if isFirst {
 			break
 		}
 	}
 	return lasted >= Grace, nil
+}
+
+// seemingAge returns the time from one record of a life to another by their clock, up to Grace. A step back takes nothing off.
+func seemingAge(first, last *timeline.Entry) (age time.Duration, _ error) {
+	if SeemsAGraceApart(first, last) {
+		return Grace, nil
+	}
+	previous := first
+	for e, err := range first.Log.Scan(first.Pos+1, last.Pos) {
+		if err != nil {
+			return 0, err
+		} else if age += min(timeBetween(previous, e), Grace); age >= Grace {
+			return Grace, nil
+		}
+		previous = e
+	}
+	return age, nil
+}
+
+func timeBetween(first, last *timeline.Entry) time.Duration {
+	return max(time.Unix(0, last.Time).Sub(time.Unix(0, first.Time)), 0)
 }
 
 // pauses adds up those between some records. The longest may be a step of the clock, and proves nothing.

@@ -61,6 +61,12 @@ func (l *Log) IdleAfter(last history.Pos) time.Duration {
 	return 0
 }
 
+// EndsARun reports whether a run is known to end at a position. A host that gives the positions may have ended others.
+func (l *Log) EndsARun(last history.Pos) bool {
+	_, dated := l.spanThrough(last)
+	return dated || slices.Contains(l.Resumes, last+1)
+}
+
 // spanThrough returns the index of the first Span that doesn't end before a position, and whether it ends there.
 func (l *Log) spanThrough(pos history.Pos) (int, bool) {
 	return slices.BinarySearchFunc(l.Spans, pos, func(s source.Span, pos history.Pos) int { return cmp.Compare(s.Last, pos) })

@@ -169,37 +169,3 @@ func TestOwnHashesAreComparedOnceASkipHasExpired(t *testing.T) {
 	src.Expire(room, "b", 16)
 	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "drift [] between [41 81]")
 }
-
-// b lends d a snapshot with a hole, early or late, and is then rolled back. Only within the grace was that a late parent, which d never got.
-func TestOpenBugARollbackLeavesAnOldSkipWithItsSkipper(t *testing.T) {
-	OpenBug(t, "rollback-moves-a-skip-to-its-loader")
-	for _, lentAt := range []int{1, 11} {
-		for step, want := range map[time.Duration]string{time.Second: "b", time.Second / 4: "d"} {
-			p, a, b := newPlay()
-			openEmpty(a, b)
-			stored, hole := a.frozen(), [][]string{{"kim:1", "kim:1"}}
-			events, d := []deed{a.makeAs("kim", "k+1")}, p.cast("d")
-			for i := range 12 {
-				events = append(events, a.makeAs("kim", "n+1"))
-				b.apply(events[i+1])
-				if i == lentAt {
-					b.log("check", "state")["except"] = hole
-					d.loads(b.frozen(), len(b.records))["except"] = hole
-				} else if i > lentAt {
-					d.apply(events[i+1])
-				}
-			}
-			b.loads(stored, 1)
-			b.apply(events...)
-			for range 50 {
-				next := a.makeAs("kim", "n+1")
-				b.apply(next)
-				d.apply(next)
-			}
-			p.spaceOut(step)
-			for _, q := range []verdict.Query{{}, p.page(a, d)} {
-				p.want(t, "skipped kim:1 on "+want+" [k]", q)
-			}
-		}
-	}
-}

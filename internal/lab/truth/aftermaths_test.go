@@ -3,6 +3,7 @@ package truth_test
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lab/sim"
@@ -69,8 +70,11 @@ type playwright struct {
 	events []sim.Act
 	held   []map[history.ID]bool // what each replica that has begun takes itself to have
 	counts map[string]uint64     // of each origin's events
-	now    int64
+	now    int64                 // in ticks
 }
+
+// tick is how long each act takes.
+const tick = 100 * time.Millisecond
 
 func (p *plan) improvise(write func(*playwright)) {
 	p.Replicas, p.Events, p.Origins, p.style.OwnHash = pick(p, 2, 3, 3), 20, 0, p.IntN(3) == 0
@@ -92,7 +96,7 @@ func (w *playwright) anyReplica() int { return w.IntN(len(w.held)) }
 func (w *playwright) do(replica int, acts ...sim.Act) {
 	for _, a := range acts {
 		w.now++
-		a.Time = 1.8e18 + w.now*1e8
+		a.Time = 1.8e18 + w.now*int64(tick)
 		w.story[replica].Acts = append(w.story[replica].Acts, a)
 	}
 }

@@ -52,7 +52,7 @@ func (h *hearing) recognize(c *report.Culprit) ([]split, *Mistake) {
 	case sided || c.Replica != "":
 		if faults = slices.DeleteFunc(faults, func(f *fault) bool {
 			inherited := h.inheritsSkip(f, c.Replica) || h.loadedTheHole(f, c.Replica) || h.loadedAnUnsentHole(f, c.Replica)
-			return f.planted.Replica != c.Replica && !inherited
+			return (f.planted.Replica != c.Replica || h.onlyLentTheHole(f, c)) && !inherited
 		}); len(faults) == 0 {
 			return nil, mistake("an innocent replica for "+string(c.Kind), "%q", c.Replica)
 		}
@@ -113,7 +113,8 @@ func (h *hearing) cameLate(c *report.Culprit, e int) bool {
 			if h.loadsUnsent(s.Moment) {
 				return h.cut(s.Moment).has(e) && !isSent(l.steps[l.at[e]].Moment, h.sent)
 			}
-			return s.event != none && h.ancestors(s.event).has(e)
+			loadsTheHole := isRestore(s.Moment) && h.cut(s.Moment).has(e) && h.awaitsAlone(s.Moment, lastRecord(s.Prev), *c.ID)
+			return loadsTheHole || s.event != none && h.ancestors(s.event).has(e)
 		})
 	})
 }
@@ -435,21 +436,6 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 func loadsUnchecked(restore *sim.Moment) bool {
 	taken := lastRecord(restore.Prev)
 	return taken != nil && taken.Replica != restore.Replica && (isEvent(taken) || isRestore(taken) || isHashless(taken))
-}
-
-// loadedTheHole reports whether a replica never applies an event that was only late on the one whose snapshot it loaded.
-func (h *hearing) loadedTheHole(f *fault, replica string) bool {
-	if f.kind != report.Skipped {
-		return false
-	}
-	comesAfter := func(at *sim.Moment) bool {
-		return slices.ContainsFunc(h.room.Log(at.Replica)[at.Record.Pos:], func(r history.Record) bool {
-			return r.Kind == history.Event && r.ID == h.events[f.event].id
-		})
-	}
-	return comesAfter(f.planted) && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
-		return s.Moment != nil && s.Replica == replica && isRestore(s.Moment) && !comesAfter(s.Moment)
-	})
 }
 
 // ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before a record whose own hash could show it.

@@ -42,7 +42,7 @@ func (h *hearing) mayRefuse() bool {
 		return h.mayHaveDifferedBefore() || h.startIsUnknown() || h.mayEndInAHashlessMerge()
 	case source.Undecided:
 		return h.sourceIsAGuess() || h.suspectMayBeShared() || h.snapshotShowsADriftThatAllTook() || h.crossedEndsMayBeLostToReplay() ||
-			h.hasATwin(h.report.Suspect) || h.firstEventsMayHideAFault()
+			h.hasATwin(h.report.Suspect) || h.firstEventsMayHideAFault() || h.holeHasNoSureAge()
 	case source.Disjoint:
 		bounded := !h.Since.IsZero() || !h.Until.IsZero()
 		return bounded || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
