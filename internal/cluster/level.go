@@ -10,11 +10,11 @@ package cluster
 //   - No message arrives before its sender's map, so a receiver is never at a lower level than what it gets.
 //   - A node's data folder has the level before the node sees a map with it, and an older program refuses that folder.
 //   - Nobody talks to a node that doesn't know the cluster's level.
-//   - Clients may know only a lower level. A node serves them from [OldestLevel] on, at any level of the map.
+//   - Clients may know only a lower level. A node serves them from [Map.OldestServed] on, at any level of the map.
 //
 // Level 0 is that of release v0.3, and each later release has added one:
 //
-//   - Level 1. Every writer is held to two zones. Nodes merge cold history, keep incidents and their feeds, take bundles and bulk
+//   - Level 1. Every writer is held to two zones. Nodes merge cold history, keep incidents and their feeds, take bulk
 //     reads, and tell a room's size. A credential may have a prefix or an expiry. Recorders give their names. Readers and votes
 //     count zones. The map may have `seal_after_ns`, `keep_cases_ns`, `heal_after_ns`, `bundles`, `unspread`, `lost_zone`,
 //     `lost_elsewhere` and an `absent` node. `node.json` and `vote.json` may have a `permit`, and a request for copies a greatest
@@ -40,4 +40,13 @@ type Level uint8
 const TopLevel Level = 4
 
 // OldestLevel is the TopLevel of the oldest program that this one works beside. What older ones stored still opens, their maps included.
+// Its formats and calls are used under any map. Only the rules of the map itself, which all must agree on, go by a lower level.
 const OldestLevel Level = 2
+
+// OldestServed is the TopLevel of the oldest program that is served under the map.
+func (m *Map) OldestServed() Level {
+	if m.Bundles {
+		return OldestLevel + 1
+	}
+	return OldestLevel
+}

@@ -161,15 +161,3 @@ func TestARoomsKeepsakesComeInPages(t *testing.T) {
 		Equal(t, "whole keepsakes", len(slices.DeleteFunc(all, func(k protocol.Keepsake) bool { return !k.IsWhole() })), 5)
 	})
 }
-
-func TestAClusterOfLevelZeroKeepsNoIncident(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.edit(func(m *cluster.Map) error { m.Level = 0; return nil })
-		time.Sleep(5 * time.Second)
-		before := r.bytesServed(protocol.DigestKeepsakes.Method, r.names()...)
-		time.Sleep(5 * time.Second)
-		Equal(t, "it is saved", r.reader.Keep(r.soon(), keepsake("r", false, 0, "facts")) == nil, false)
-		r.expectKept("r", "+", r.names()...)
-		Equal(t, "bytes of calls that cfadaba lacks", r.bytesServed(protocol.DigestKeepsakes.Method, r.names()...), before)
-	})
-}

@@ -35,15 +35,15 @@ func TestTheFolderHasALevelOnItsDiskBeforeTheNodeSeesIt(t *testing.T) {
 		config := r.hosts[name(0)].config.WithMap(mapAt(0))
 		view := cluster.NewView(config)
 		n := open(view)
-		Equal(r.T, "the version at level 0, which cfadaba must read", versionAfterAPowerCut(), 3)
+		Equal(r.T, "the version at level 0, which v0.5 must read and v0.4 refuse", versionAfterAPowerCut(), 5)
 
 		var whenStored int
 		view.Persist(func(*cluster.Map) error { whenStored = versionAfterAPowerCut(); return nil })
-		Check(view.Adopt(mapAt(1).Signed()))
-		Equal(r.T, "when the map of level 1 is stored", whenStored, 4)
+		Check(view.Adopt(mapAt(3).Signed()))
+		Equal(r.T, "when the map of level 3 is stored", whenStored, 6)
 
 		Check(n.Close())
 		Check(open(cluster.NewView(config)).Close())
-		Equal(r.T, "after a start with the older map", versionAfterAPowerCut(), 4)
+		Equal(r.T, "after a start with the older map", versionAfterAPowerCut(), 6)
 	})
 }

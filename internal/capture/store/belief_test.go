@@ -37,7 +37,7 @@ func TestAnOlderIndexHasThisVersionBeforeTheFirstCommit(t *testing.T) {
 		space := health.NewSpace(health.SpaceOptions{FS: cut, Dir: "data", Owed: func() int64 { return 0 }, Logger: logger})
 		x := Must(index.Open(index.Options{Dir: "data", FS: cut, PatientFS: cut, Memory: 1 << 20, Space: space, Logger: logger}, health.NewLatch(logger)))
 		defer x.Close()
-		Equal(t, "version after a power cut", Must(x.Get([]byte(index.VersionKey))), []byte{3})
+		Equal(t, "version after a power cut", Must(x.Get([]byte(index.VersionKey))), []byte{5})
 	})
 }
 

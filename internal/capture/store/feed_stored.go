@@ -12,7 +12,7 @@ import (
 	"example.com/splitpoint/internal/format/field"
 )
 
-// From level 1 the feed outlasts a restart, so that its readers needn't go over all rooms after one.
+// The feed outlasts a restart, so that its readers needn't go over all rooms after one.
 //
 // Each save of a room that has changed puts its stamp in the index. A change that no save has followed is in
 // the journal or the write-ahead log, whose replay stamps the room again. Every life's serials lie above the last one's.
@@ -23,9 +23,8 @@ import (
 // Cursors of a life that the index has never heard of don't hold, so none of this has to be flushed.
 
 const (
-	storedFeedLevel = 1
-	readingBits     = 40 // of a serial; the rest counts openings
-	keptLives       = 64
+	readingBits = 40 // of a serial; the rest counts openings
+	keptLives   = 64
 	// changesKeptFor bounds the feed, in which a room that wakes each minute has as many entries.
 	changesKeptFor = 24 * time.Hour
 	// changesPerTrim bounds one write. A trim each evictEvery still keeps up with 2,000 changes a second.
@@ -57,7 +56,7 @@ func (p *feedPast) reaches(since Cursor) bool {
 // resumeFeed comes before any room is saved.
 func (s *Store) resumeFeed() error {
 	encoded, err := s.index.Get([]byte(index.FeedKey))
-	if err != nil || (encoded == nil && s.options.Level < storedFeedLevel) {
+	if err != nil {
 		return err
 	}
 	f, past := &s.feed, &s.feed.past
@@ -73,7 +72,7 @@ func (s *Store) resumeFeed() error {
 	}
 	past.openings++
 	past.lives = append(past.lives[max(len(past.lives)+1-keptLives, 0):], f.life)
-	f.isStored, f.dropped = true, past.openings<<readingBits
+	f.dropped = past.openings << readingBits
 	f.read.Store(f.dropped)
 	return s.index.Write(past.put)
 }
@@ -91,9 +90,6 @@ func (s *Store) BreakFeed() error {
 	f.mu.Lock()
 	f.life = life
 	f.mu.Unlock()
-	if !f.isStored {
-		return nil
-	}
 	f.past.lives = []uint64{life}
 	defer s.log.noteBypass()
 	return s.index.Write(f.past.put)
@@ -120,7 +116,7 @@ func (j *journal) putChange(batch index.Batch, r *room) {
 	batch.Set(changeKey(r.fed, r.name), field.Uints(nil, uint64(j.clock.now().Unix())))
 }
 
-func (f *feed) awaitsSave(r *room) bool { return f.isStored && r.noted.Load() > r.fed }
+func (f *feed) awaitsSave(r *room) bool { return r.noted.Load() > r.fed }
 
 // addStored lists the stored changes after a serial, the newest first.
 func (s *Store) addStored(list *changeList, after uint64) error {

@@ -15,8 +15,8 @@ import (
 	"example.com/splitpoint/internal/format/pack/packtest"
 )
 
-func openWithFeed(t *testing.T, fs *vfs.MemFS, level uint8) *Store {
-	s := Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, Level: level}))
+func openWithFeed(t *testing.T, fs *vfs.MemFS) *Store {
+	s := Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, Level: shortLevel}))
 	t.Cleanup(func() { _ = s.Close() })
 	return s
 }
@@ -25,7 +25,7 @@ func TestNoChangeIsLostToAnyCursorThroughPowerCuts(t *testing.T) {
 	for seed := range uint64(8) {
 		bubble(t, func(t *testing.T) {
 			random, fs := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem()
-			s, ends := openWithFeed(t, fs, 1), map[string]history.Pos{}
+			s, ends := openWithFeed(t, fs), map[string]history.Pos{}
 			put(t, s, packtest.NewLog("idle", "a", 1, 1).Run(1, 1, 1))
 			Check(s.Flush(t.Context()))
 			owed := map[Cursor]map[string]bool{}
@@ -44,7 +44,7 @@ func TestNoChangeIsLostToAnyCursorThroughPowerCuts(t *testing.T) {
 				case 6:
 					fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
 					Check(s.Close())
-					s = openWithFeed(t, fs, 1)
+					s = openWithFeed(t, fs)
 					Check(s.SyncMeta()) // as a node does once it has caught up
 				case 7:
 					_, now, _ := s.Changed(Cursor{})
@@ -69,32 +69,30 @@ func TestACursorThatTheFeedCannotServeIsToldSo(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		holds := func(s *Store, c Cursor) bool { _, _, complete := s.Changed(c); return complete }
 		now := func(s *Store) Cursor { _, c, _ := s.Changed(Cursor{}); return c }
-		for level := range uint8(2) {
-			fs := vfs.NewCrashableMem()
-			Check(openWithFeed(t, fs, level).Close())
-			old := fs.CrashClone(vfs.CrashCloneCfg{})
-			s := openWithFeed(t, fs, level)
-			cursor := now(s)
-			Check(s.SyncMeta())
-			Check(s.Close())
-			s = openWithFeed(t, fs, level)
-			Equal(t, "it holds after a restart", holds(s, cursor), level == 1)
-			Check(openWithFeed(t, old, level).Close())
-			Equal(t, "on a disk from before its life", holds(openWithFeed(t, old, level), cursor), false)
-			ofThisLife := now(s)
-			Check(s.BreakFeed())
-			Equal(t, "after a break", holds(s, cursor) || holds(s, ofThisLife), false)
-		}
-
 		fs := vfs.NewCrashableMem()
-		s := openWithFeed(t, fs, 1)
+		Check(openWithFeed(t, fs).Close())
+		old := fs.CrashClone(vfs.CrashCloneCfg{})
+		s := openWithFeed(t, fs)
+		cursor := now(s)
+		Check(s.SyncMeta())
+		Check(s.Close())
+		s = openWithFeed(t, fs)
+		Equal(t, "it holds after a restart", holds(s, cursor), true)
+		Check(openWithFeed(t, old).Close())
+		Equal(t, "on a disk from before its life", holds(openWithFeed(t, old), cursor), false)
+		ofThisLife := now(s)
+		Check(s.BreakFeed())
+		Equal(t, "after a break", holds(s, cursor) || holds(s, ofThisLife), false)
+
+		fs = vfs.NewCrashableMem()
+		s = openWithFeed(t, fs)
 		s.SetRetention(time.Minute)
 		before := now(s)
 		Check(s.Claim([]Claim{{RunID{"r", "a", 1}, []byte("x")}}))
 		after := now(s)
 		time.Sleep(2 * time.Minute)
 		Check(s.Close())
-		s = openWithFeed(t, fs, 1)
+		s = openWithFeed(t, fs)
 		Equal(t, "from before and after a trimmed change", []bool{holds(s, before), holds(s, after)}, []bool{false, true})
 	})
 }

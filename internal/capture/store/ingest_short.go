@@ -117,7 +117,7 @@ type placeInLine struct {
 	after, over chan struct{}
 }
 
-// join takes an entry that pack.Unbundle accepts. Leave must follow.
+// join takes a pack that pack.Measure accepts. Leave must follow.
 func (s *senders) join(entry []byte) placeInLine {
 	if !pack.IsShort(entry) {
 		return placeInLine{}
@@ -205,7 +205,7 @@ func (g *ingest) retry(d *deferredRuns, doubts *doubts) (undermined uint64, err 
 	defer func() { g.retrying = false }()
 	slices.SortFunc(d.packs, func(a, b deferredPack) int { return cmp.Compare(a.entry, b.entry) })
 	for _, p := range d.packs {
-		_, _, err := g.takeIn(logged{packs: [][]byte{p.packed}, pin: p.pin, replayed: true}, func(runs []pack.Run, refused []Refusal) {
+		_, _, err := g.takeIn(logged{packed: p.packed, pin: p.pin, replayed: true}, func(runs []pack.Run, refused []Refusal) {
 			for i := range runs {
 				if r := &runs[i]; g.restsOn(r, damagedOrExpired) {
 					id := RunID{strings.Clone(r.Room), strings.Clone(r.Replica), r.Epoch}

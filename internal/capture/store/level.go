@@ -7,8 +7,9 @@ import (
 )
 
 // The index's version stands for the whole folder, since a program that doesn't know it opens nothing.
-// It is levelZeroVersion plus the highest level of the cluster under which the folder has been used.
+// It is levelZeroVersion plus the highest level of the cluster under which the folder has been used, or leastLevel.
 const (
+	leastLevel         = 2 // whose formats this program writes under any map
 	oldestIndexVersion = 2
 	levelZeroVersion   = 3
 	indexVersion       = 7 // the newest that this program reads
@@ -29,7 +30,7 @@ func (s *Store) raise(level uint8) error {
 	if err != nil {
 		return s.health.Fail(err)
 	}
-	if version < levelZeroVersion+level {
+	if level = max(level, leastLevel); version < levelZeroVersion+level {
 		version = levelZeroVersion + level
 		if err := s.index.Set([]byte(index.VersionKey), []byte{version}); err != nil {
 			return s.health.Fail(err)

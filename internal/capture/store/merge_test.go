@@ -123,16 +123,13 @@ func shelfBytes(fs disk.FS) (all []byte) {
 	return all
 }
 
-func TestAMergeWaitsForItsLevelIdleTimeAndSpace(t *testing.T) {
+func TestAMergeWaitsForIdleTimeAndSpace(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		m := openMerging(t, fs, 0)
 		m.onlyMerges.Store(true)
 		m.scatter(t)
-		m.merge()
-		Equal(t, "files at level 0", m.Stats().MergedFiles, int64(0))
-		Check(m.Raise(1))
-		time.Sleep(time.Minute)
+		time.Sleep(70*time.Second + time.Minute)
 		Equal(t, "files while busy", m.Stats().MergedFiles, int64(0))
 		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(m.options.Memory + m.Stats().BlockBytes), TotalBytes: 1 << 30})
 		time.Sleep(time.Minute)

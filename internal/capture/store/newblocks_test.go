@@ -16,7 +16,7 @@ func anyRoom(string) bool { return true }
 
 func TestNewBlocksComeSoonAndOnceToAReader(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		s, log := openWithFeed(t, vfs.NewMem(), 3), packtest.NewLog("room", "a", 1, 10)
+		s, log := openWithFeed(t, vfs.NewMem()), packtest.NewLog("room", "a", 1, 10)
 		page := Must(s.NewBlocks(BlocksWanted{Rooms: anyRoom, Count: 10, Bytes: 1 << 20}))
 		for pos := history.Pos(1); pos <= 10; pos++ {
 			put(t, s, log.Run(1, pos, pos), packtest.NewLog("unwanted", "a", 1, 10).Run(1, pos, pos))
@@ -34,7 +34,7 @@ func TestNewBlocksComeSoonAndOnceToAReader(t *testing.T) {
 
 func TestAReaderOfNewBlocksIsToldWhatItHasMissed(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		s, log := openWithFeed(t, vfs.NewMem(), 3), packtest.NewLog("room", "a", 1, 10)
+		s, log := openWithFeed(t, vfs.NewMem()), packtest.NewLog("room", "a", 1, 10)
 		start := Must(s.NewBlocks(BlocksWanted{Rooms: anyRoom, Count: 10, Bytes: 1 << 20})).Next
 		for pos := history.Pos(1); pos <= 4; pos++ {
 			time.Sleep(recentFor / 2)
@@ -53,7 +53,7 @@ func TestAReaderOfNewBlocksIsToldWhatItHasMissed(t *testing.T) {
 
 func TestOnlyYoungImportsAreNewBlocks(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		from, to := openWithFeed(t, vfs.NewMem(), 3), openWithFeed(t, vfs.NewMem(), 3)
+		from, to := openWithFeed(t, vfs.NewMem()), openWithFeed(t, vfs.NewMem())
 		for _, room := range []string{"old", "young"} {
 			log := packtest.NewLog(room, "a", 1, 10)
 			put(t, from, log.Run(1, 1, 10))
@@ -71,7 +71,7 @@ func TestOnlyYoungImportsAreNewBlocks(t *testing.T) {
 
 func TestOnlyTheRoomsThatAreReadGetTheirBlocksSooner(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		s := openWithFeed(t, vfs.NewMem(), 3)
+		s := openWithFeed(t, vfs.NewMem())
 		read := func(reader, room string) []NewBlock {
 			isIt := func(name string) bool { return name == room }
 			return Must(s.NewBlocks(BlocksWanted{Reader: reader, Rooms: isIt, Back: streamedDraft, Count: 10, Bytes: 1 << 20})).Blocks
@@ -95,7 +95,7 @@ func TestOnlyTheRoomsThatAreReadGetTheirBlocksSooner(t *testing.T) {
 
 func TestAReaderThatGoesBackIsSparedTheBlocksThatItHas(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		s := openWithFeed(t, vfs.NewMem(), 3)
+		s := openWithFeed(t, vfs.NewMem())
 		file := func(pos history.Pos) {
 			put(t, s, packtest.NewLog("had", "a", 1, 10).Run(1, pos, pos), packtest.NewLog("gained", "a", 1, 10).Run(1, pos, pos))
 			Check(s.Flush(t.Context()))

@@ -11,7 +11,7 @@ import (
 	"example.com/splitpoint/internal/format/frame"
 )
 
-// A merged file ends with an index of its own, which takes level 1. Its frames are:
+// A merged file ends with an index of its own. Its frames are:
 //
 //	           tag                   payload
 //	blocks     the time of arrival   a block; they are in order of room

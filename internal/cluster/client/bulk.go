@@ -16,7 +16,7 @@ import (
 const longestOutage = 2 * time.Minute
 
 func (c *Client) readMethod(ctx context.Context) readMethod {
-	if source.IsBulk(ctx) && c.Map().Level >= protocol.BulkLevel {
+	if source.IsBulk(ctx) {
 		return protocol.ReadBulk
 	}
 	return protocol.Read

@@ -53,9 +53,6 @@ func ListKeepsakes(ctx context.Context, node *wire.Peer, request protocol.Keepsa
 
 // Keepsakes lists a room's, in order, without the cases' values. Unless the list is whole, too few nodes answered to rule out more.
 func (c *Client) Keepsakes(ctx context.Context, room string) (_ []protocol.Keepsake, whole bool) {
-	if !c.hasKeepsakes(ctx) {
-		return nil, true
-	}
 	m := c.Map()
 	ask := func(ctx context.Context, node *wire.Peer) (protocol.KeepsakesReply, error) {
 		return ListKeepsakes(ctx, node, protocol.KeepsakesRequest{Bucket: protocol.BucketOf(room), Room: room})
@@ -75,14 +72,6 @@ func (c *Client) Keepsakes(ctx context.Context, room string) (_ []protocol.Keeps
 		return c.Keepsakes(ctx, room)
 	}
 	return c.newestOf(copies), !m.MaySave(unheard)
-}
-
-// hasKeepsakes reports whether the cluster's level has them. The client's file may be from before an upgrade.
-func (c *Client) hasKeepsakes(ctx context.Context) bool {
-	if c.Map().Level < protocol.KeepsakeLevel {
-		_ = c.RefreshMap(ctx) // an upgrade takes every node, so any that answers will do
-	}
-	return c.Map().Level >= protocol.KeepsakeLevel
 }
 
 // newestOf returns each keepsake once, in order, and none of an erased room.
@@ -130,9 +119,6 @@ type edition struct {
 func (r *KeepsakeReader) All(ctx context.Context) (_ []protocol.Keepsake, whole bool) {
 	const bucketsAtOnce = 16
 	c := r.Client
-	if !c.hasKeepsakes(ctx) {
-		return nil, true
-	}
 	holders, whole := c.findEditions(ctx)
 	var mu sync.Mutex
 	var fetching errgroup.Group

@@ -50,10 +50,7 @@ func (c *Client) seal(ctx context.Context, id protocol.LogID, only []protocol.Se
 		}
 	}
 	pokes.Wait()
-	var at time.Time
-	if c.Map().Level >= 2 {
-		at = time.Now()
-	}
+	at := time.Now()
 	var claims []protocol.LogClaim
 	for i, run := range open {
 		if gone[i] {

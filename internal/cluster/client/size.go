@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,9 +14,6 @@ import (
 
 // Size returns how many bytes one copy of a room takes. It first asks the node that holds the most of it.
 func (c *Client) Size(ctx context.Context, room string) (bytes int64, err error) {
-	if c.Map().Level < protocol.BulkLevel {
-		return 0, errors.New("the nodes tell a room's size only after `splitpoint admin upgrade`")
-	}
 	err = c.withView(ctx, room, func(v *view) error {
 		holders := v.fullestFirst()
 		if len(holders) == 0 {

@@ -2,11 +2,7 @@ package protocol
 
 import (
 	"example.com/splitpoint/internal/base/trail"
-	"example.com/splitpoint/internal/cluster"
 )
-
-// BulkLevel is the level from which every node knows ReadBulk and Size.
-const BulkLevel cluster.Level = 1
 
 // The reads that a node answers only when questions and capture leave it time.
 var (

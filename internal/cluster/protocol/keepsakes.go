@@ -16,9 +16,6 @@ import (
 // candidates of its room in two domains have fsynced it, and each round of repair copies what a node
 // lacks. Nobody sends a deletion: every node applies the same limits of age and size.
 
-// KeepsakeLevel is the level from which a cluster has keepsakes.
-const KeepsakeLevel cluster.Level = 1
-
 // The calls about keepsakes.
 var (
 	// Keep returns once a keepsake, or a newer one with its ID, is fsynced or is past the limits.

@@ -6,9 +6,6 @@ import (
 	"example.com/splitpoint/internal/format/field"
 )
 
-// PlacesLevel is the level from which nodes keep the sweepers' places.
-const PlacesLevel cluster.Level = 1
-
 // The methods by which a sweeper goes on where others have stopped.
 var (
 	NotePlace = method[SweptPlace, None](84, "note place", cluster.RoleSweeper, 16<<20).About(Unlogged, func(p SweptPlace) []string { return p.Owed.List() })

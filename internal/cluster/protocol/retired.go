@@ -12,12 +12,8 @@ import (
 // A log is retired once all its runs have closed, and the nodes agree on what they hold of it. Where replicas are named
 // after their pods, each deploy adds some. A reader that has heard of them asks only whether they are as they were.
 
-const (
-	// RetiredLevel is the level from which all nodes take Retired in a FollowRequest.
-	RetiredLevel cluster.Level = 1
-	// EarlyRetirementLevel is the one from which they take a log for retired while it still has records.
-	EarlyRetirementLevel cluster.Level = 4
-)
+// EarlyRetirementLevel is the level from which nodes take a log for retired while it still has records.
+const EarlyRetirementLevel cluster.Level = 4
 
 // Retired stands for all of a room's logs but some.
 type Retired struct {

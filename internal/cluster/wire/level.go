@@ -27,7 +27,7 @@ func levelOf(first header) cluster.Level {
 
 var (
 	errOldNode = errors.New("it runs an older release")
-	// errTooOld answers each call of a program below cluster.OldestLevel. To a recorder it is like any denial: it spools, and tries again.
+	// errTooOld answers each call of a program below the map's OldestServed. To a recorder it is like any denial: it spools, and tries again.
 	errTooOld = fmt.Errorf("%w: this program is of a release that the nodes no longer serve: upgrade it, and keep a recorder's spool", ErrDenied)
 )
 
@@ -37,7 +37,12 @@ func (l *link) checkLevel() error {
 	if l.remote.Role&cluster.RoleNode == 0 {
 		return nil
 	}
-	if level := max(l.view.Map().Level, cluster.OldestLevel); l.remoteLevel < level {
+	m := l.view.Map()
+	level := max(m.Level, cluster.OldestLevel)
+	if l.view.Config().Role&cluster.RoleNode != 0 { // a client has no part in bundles, and must be able to learn that they are off
+		level = max(level, m.OldestServed())
+	}
+	if l.remoteLevel < level {
 		return fmt.Errorf("%w, of level %d, and needs an upgrade to one of level %d or more", errOldNode, l.remoteLevel, level)
 	}
 	return nil
@@ -45,7 +50,7 @@ func (l *link) checkLevel() error {
 
 // checkAge refuses a call of a program that is too old.
 func (s *Session) checkAge(r *route) error {
-	if s.Level() >= cluster.OldestLevel {
+	if s.Level() >= s.link.view.Map().OldestServed() {
 		return nil
 	}
 	if tell := s.server.OnTooOld; tell != nil && r != nil {

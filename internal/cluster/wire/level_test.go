@@ -53,6 +53,25 @@ func TestAProgramThatIsTooOldIsRefusedAtAnyLevelOfTheMap(t *testing.T) {
 	})
 }
 
+func TestAProgramThatWouldUseBundlesIsRefused(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.setLevel(cluster.OldestLevel)
+		m := r.view.Map().Next()
+		m.Bundles = true
+		Check(r.admin.Authority.Sign(m))
+		Check(r.view.Adopt(m.Signed()))
+		as := func(role cluster.Role, level cluster.Level) *Peer {
+			return r.client(r.credential(role), ClientOptions{Level: level}).Peer("a")
+		}
+		r.server.Handle(custom, func(context.Context, *Session, []byte) ([]byte, error) { return nil, nil })
+		r.serve()
+		r.want(as(cluster.RoleRecorder, 2), custom, 0, ErrDenied)
+		r.want(as(cluster.RoleNode, 2), custom, 0, ErrUnreachable)
+		r.want(as(cluster.RoleRecorder, 3), custom, 0, nil)
+		r.want(as(cluster.RoleNode, 3), custom, 0, nil)
+	})
+}
+
 func TestANodeBelowTheLevelIsNotServed(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.setLevel(0)

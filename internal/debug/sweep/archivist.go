@@ -64,9 +64,7 @@ func (a *Archivist) Run(ctx context.Context) {
 	errands := map[string]*errand{}
 	for rest := archiveEvery; wait.For(ctx, rest) == nil; {
 		began := time.Now()
-		if a.nodes.Map().Level >= protocol.KeepsakeLevel {
-			a.beginDue(ctx, errands)
-		}
+		a.beginDue(ctx, errands)
 		rest = max(archiveEvery, min(50*time.Since(began), maxRetry)) // however long the list, going through it takes little of a core
 	}
 }

@@ -16,9 +16,6 @@ const notePlaceEvery = 30 * time.Second
 
 // findPlace asks the node how far the sweeper's partitions have been swept. The zero place stands for all rooms.
 func (r *feedReader) findPlace(ctx context.Context) (protocol.SweptPlace, error) {
-	if r.options.Cluster.Map().Level < protocol.PlacesLevel {
-		return protocol.SweptPlace{}, nil
-	}
 	r.mu.Lock()
 	wanted := r.blankPlace()
 	r.mu.Unlock()
@@ -27,7 +24,7 @@ func (r *feedReader) findPlace(ctx context.Context) (protocol.SweptPlace, error)
 
 // notePlaceIfDue is for a reader that has taken in all the rooms up to its cursor.
 func (r *feedReader) notePlaceIfDue(ctx context.Context) {
-	if time.Now().Before(r.noteDue) || r.options.Cluster.Map().Level < protocol.PlacesLevel {
+	if time.Now().Before(r.noteDue) {
 		return
 	}
 	r.noteDue = time.Now().Add(notePlaceEvery)

@@ -16,10 +16,9 @@ func twoPacks() [][]byte {
 
 func TestABundleGivesBackItsPacks(t *testing.T) {
 	bundle := packtest.Bundle(twoPacks()...)
-	packs, _, err := pack.Unbundle(bundle)
+	packs, err := pack.Unbundle(bundle)
 	Check(err)
 	Equal(t, "packs", packs, twoPacks())
-	Equal(t, "rooms", Must(pack.Rooms(bundle)), []string{"r", "", "r"})
 }
 
 func TestABadBundleIsRefused(t *testing.T) {
@@ -38,7 +37,7 @@ func TestABadBundleIsRefused(t *testing.T) {
 		"a damaged pack":    spoiled(9),
 		"a damaged tag":     spoiled(len(twoPacks()[1]) + 3),
 	} {
-		if _, _, err := pack.Unbundle(bundle); !errors.Is(err, pack.ErrMalformed) {
+		if _, err := pack.Unbundle(bundle); !errors.Is(err, pack.ErrMalformed) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -47,11 +46,11 @@ func TestABadBundleIsRefused(t *testing.T) {
 func FuzzBundle(f *testing.F) {
 	f.Add(packtest.Bundle(twoPacks()...))
 	f.Fuzz(func(t *testing.T, bundle []byte) {
-		packs, _, err := pack.Unbundle(bundle)
-		if err != nil || !pack.IsBundle(bundle) {
+		packs, err := pack.Unbundle(bundle)
+		if err != nil {
 			return
 		}
-		again, _, err := pack.Unbundle(packtest.Bundle(packs...))
+		again, err := pack.Unbundle(packtest.Bundle(packs...))
 		Check(err)
 		Equal(t, "the packs, bundled again", again, packs)
 	})

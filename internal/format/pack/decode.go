@@ -103,21 +103,14 @@ func isSound(pack []byte) bool {
 	return end >= 0 && crc32.Checksum(pack[:end], castagnoli) == binary.LittleEndian.Uint32(pack[end:])
 }
 
-// Rooms returns the room of each run of a pack or a bundle. It expands them, but checks no record.
-func Rooms(b []byte) (rooms []string, err error) {
-	packs, _, err := Unbundle(b)
+// Rooms returns the room of each run of a pack. It expands that, but checks no record.
+func Rooms(packed []byte) (rooms []string, err error) {
+	runs, err := new(Decoder).open(packed)
 	if err != nil {
 		return nil, err
 	}
-	var decoder Decoder
-	for _, packed := range packs {
-		runs, err := decoder.open(packed)
-		if err != nil {
-			return nil, err
-		}
-		for i := range runs {
-			rooms = append(rooms, strings.Clone(runs[i].Room))
-		}
+	for i := range runs {
+		rooms = append(rooms, strings.Clone(runs[i].Room))
 	}
 	return rooms, nil
 }

@@ -111,6 +111,8 @@ func TestAnOldRecorderThatIsLeftRunningSpoolsRunsThatKeepTheirPlace(t *testing.T
 			s.start(now, "second").do("number killed b 21 30", "stop 120")
 			first.do("stop 120")
 			s.expectWhole(now, "open", "killed", "moving")
+			s.run(now, 0, "admin", "upgrade", "--cluster", "c/admin.json")
+			s.expectWhole(now, "open", "killed", "moving")
 		})
 	}
 }

@@ -19,9 +19,6 @@ const bucketsAtOnce = 4
 
 // CopyFrom durably stores the keepsakes that a peer has and the node lacks.
 func (k *Keeper) CopyFrom(ctx context.Context, peer *wire.Peer) error {
-	if k.View.Map().Level < protocol.KeepsakeLevel {
-		return nil
-	}
 	mine := k.Store.Keepsakes().Digests()
 	theirs, err := calls.Ask(ctx, peer, protocol.DigestKeepsakes, mine.Total())
 	if err != nil {

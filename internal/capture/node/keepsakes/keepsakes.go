@@ -4,7 +4,6 @@ package keepsakes
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,9 +48,6 @@ func (k *Keeper) Register(server *wire.Server) {
 }
 
 func (k *Keeper) keep(ctx context.Context, _ *wire.Session, keepsake protocol.Keepsake) (none protocol.None, _ error) {
-	if k.View.Map().Level < protocol.KeepsakeLevel {
-		return none, errors.New("nodes keep incidents only after `admin upgrade`")
-	}
 	if k.hasLapsed(keepsake.KeepsakeLabel) {
 		return none, nil
 	}

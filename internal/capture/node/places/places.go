@@ -15,10 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-var (
-	errLevel = errors.New("the cluster's level is too low to keep sweepers' places")
-	errStale = errors.New("the cursor is not one of this life's feed")
-)
+var errStale = errors.New("the cursor is not one of this life's feed")
 
 // Store is the part of a store that a Keeper needs.
 type Store interface {
@@ -53,10 +50,7 @@ func (k *Keeper) Register(server *wire.Server) {
 }
 
 func (k *Keeper) note(_ context.Context, from *wire.Session, place protocol.SweptPlace) (none protocol.None, _ error) {
-	switch {
-	case k.view.Map().Level < protocol.PlacesLevel:
-		return none, errLevel
-	case place.Cursor.Life != k.store.FeedLife() || place.Cursor.From != "": // its serial couldn't be compared with the others
+	if place.Cursor.Life != k.store.FeedLife() || place.Cursor.From != "" { // its serial couldn't be compared with the others
 		return none, errStale
 	}
 	defer k.writing.Take()()

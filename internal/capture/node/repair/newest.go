@@ -20,7 +20,7 @@ const longRefill = 1024
 // The listing runs from one cursor to another, which is zero unless it got full. It is left so, with the end that is returned.
 func (r *round) copyNewest(ctx context.Context, from, rest protocol.Cursor) (_ protocol.Cursor, err error) {
 	partial := rest.From != ""
-	if r.m.Level == 0 || !r.isFilling() || (!partial && r.records() < longRefill) {
+	if !r.isFilling() || (!partial && r.records() < longRefill) {
 		return rest, nil
 	}
 	listFrom := func(cursor protocol.Cursor) (protocol.Cursor, error) {

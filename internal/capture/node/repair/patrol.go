@@ -21,7 +21,7 @@ const (
 	restAfterLap  = 10 * time.Minute
 )
 
-// patrolsLevel is the level from which a patrol's place is stored. It is a room's name, which an older program wouldn't erase.
+// patrolsLevel is the level from which a patrol's place is stored. It is a room's name, which v0.6 erases only from that level on.
 const patrolsLevel cluster.Level = 1
 
 type patrol struct {

@@ -12,12 +12,12 @@ const (
 	// These change all the time. As neighbours they give tables that overlap none of the others.
 	JournalKeys = 'h' // a serial number: a block's header and location (journal.go)
 	FileKeys    = 'i' // a block file's name: its durable size; how much of it is bad, is waste, and is missing from its end; its earliest arrival; its series
-	ChangeKeys  = 'j' // a serial number, room: when it was saved (feed_stored.go). It takes level 1.
+	ChangeKeys  = 'j' // a serial number, room: when it was saved (feed_stored.go).
 	ClockKey    = "k" // readings of the two clocks (clock.go)
 	ReplayKey   = "l" // the first commit of the write-ahead log that isn't wholly in the index
 	MarkKeys    = 'm' // room, key: version, value
 	MetaKeys    = 'n' // a key of the node's own
-	FeedKey     = "o" // which cursors of the feed hold (feed_stored.go). It takes level 1.
+	FeedKey     = "o" // which cursors of the feed hold (feed_stored.go).
 
 	PastKeys   = 'p' // room: the runs that seldom change (runs.go)
 	RoomKeys   = 'r' // room: the other runs
@@ -27,7 +27,7 @@ const (
 	ValueKeys  = 'w' // room, replica, epoch: the values that a floor keeps for short records (spell_floors.go). It takes level 3.
 	FloorKeys  = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 
-	// Labels lie apart too, so that a start needn't read the cases. Both take level 1.
+	// Labels lie apart too, so that a start needn't read the cases.
 	LabelKeys    = 'y' // room, incident, 'f' for its facts or 'c' for its case: a keepsake's label (keepsakes.go)
 	KeepsakeKeys = 'z' // the same: the whole keepsake
 )

@@ -17,7 +17,7 @@ const (
 	Birth      = "birth"      // the inodes that tell its files from copies
 	Absent     = "absent"     // the absent recorders, as stored by releases that had no file for the roll
 	Witness    = "witness/"   // and a peer's name; protocol.Wear: the most that the peer has shown
-	Swept      = "swept"      // from level 1, a list: how far sweepers have followed this node's feed
+	Swept      = "swept"      // a list: how far sweepers have followed this node's feed
 	Patrols    = "patrols"    // from level 1, a map: the room at which repair's patrol of each peer goes on
 	OpenRooms  = "open rooms" // from level 3, a holdings.Bookmark: the rooms with runs that are open, or only sealed
 	Surveyed   = "surveyed"   // from level 3, another: the rooms that are damaged, or belong elsewhere
