@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -21,6 +23,9 @@ func (s *standing) isUnbegun() bool {
 
 // compareFounding takes the founding that a client knows of. It returns the node's, for as long as empty nodes may begin anew.
 func (n *Node) compareFounding(known int64) int64 {
+	if voted := n.firstVote(); !voted.IsZero() {
+		known = min(cmp.Or(known, math.MaxInt64), voted.Add(adminsClockSlack).UnixMicro())
+	}
 	own, err := n.wear.CompareFounding(known)
 	if err != nil {
 		n.log.Debug("can't record that records may have been lost", "error", err)
@@ -29,6 +34,26 @@ func (n *Node) compareFounding(known int64) int64 {
 		return 0
 	}
 	return own
+}
+
+const (
+	// initTakes bounds the time between the credentials that `init` issues.
+	initTakes = time.Minute
+	// adminsClockSlack is how far an admin's clock may be behind those of all nodes, and cause no false alarm.
+	adminsClockSlack = 10 * time.Minute
+)
+
+// firstVote returns a time by which the cluster had begun, or zero. A credential is listed only by `init`, or by a vote
+// of the nodes. So the map in its file speaks for a client that has never called.
+func (n *Node) firstVote() time.Time {
+	if own := n.view.Config().Issued; !own.IsZero() {
+		for _, c := range n.view.Map().Credentials {
+			if c.Issued.Sub(own) > initTakes {
+				return c.Issued
+			}
+		}
+	}
+	return time.Time{}
 }
 
 func (n *Node) begin(context.Context, *wire.Session, protocol.None) (protocol.None, error) {

@@ -23,8 +23,6 @@ func (r *rig) beginAnew() {
 	time.Sleep(10 * time.Second)
 }
 
-// Limit: If all of a cluster's nodes lose their disks and machines on its first day, they begin anew. Until a recorder or reader
-// that knew the cluster calls them, others are told that its rooms don't exist.
 func TestAClientThatKnewTheClusterShowsThatItHasBegunAnew(t *testing.T) {
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CACHE_HOME", "")
@@ -60,6 +58,25 @@ func TestAClientThatKnewTheClusterShowsThatItHasBegunAnew(t *testing.T) {
 				Equal(r.T, "after an admin's word", r.describe(stranger, "r"), "no such room was found")
 			})
 		}
+	}
+}
+
+func TestACredentialThatTheClusterIssuedShowsThatItHasBegunAnew(t *testing.T) {
+	for _, isAnew := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			time.Sleep(2 * time.Minute)
+			stranger, issued := Must(r.admin.Authority.Issue("stranger", cluster.RoleReader, r.admin.Map)), r.admin.Map.Next()
+			Check(issued.Enrol(stranger.Credential()))
+			Check(r.admin.Authority.Sign(issued))
+			want := "no such room was found"
+			if isAnew {
+				r.reboot(r.names()...)
+				time.Sleep(10 * time.Minute)
+				r.beginAnew()
+				want += ", but " + source.ErrRestored.Error()
+			}
+			Equal(t, "what it is told", r.describe(r.client(stranger.WithMap(issued)), "r"), want)
+		})
 	}
 }
 

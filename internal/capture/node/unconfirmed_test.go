@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 )
 
 // restartBesideADeadNode leaves n1 down, and n0 back on its volume as it is now. If a life is undone,
@@ -84,28 +86,60 @@ func TestARestartThatOneWitnessAloneConfirmsHidesNoSplit(t *testing.T) {
 }
 
 // The undone life runs on another machine, while the only peer that stays up is cut off.
-func TestOpenBugARollbackThatMisleadsTwoWitnessesHidesNoSplit(t *testing.T) {
-	OpenBug(t, "rollback-that-misleads-two-witnesses")
-	withCluster(t, 3, func(r *rig) {
-		r.unload("a", "b")
-		r.awaitWhole()
-		time.Sleep(20 * time.Second)
-		r.kill("n0")
-		memory := r.snapshotMemory("n0")
-		time.Sleep(time.Second)
-		r.cut("n2", "n0", "n1", "recorder")
-		r.restartBesideADeadNode(true, func() {
-			time.Sleep(20 * time.Second)
-			r.hosts["n0"].witness = memory
-			r.heal()
-		})
-		Equal(t, "it agrees", r.answer(r.reader) == "agree ", false)
-	})
+// misleadTwoWitnesses rolls n0 back past a life on another machine, in which it saved a split with n1, and n2 was cut off.
+// If n1 died first, it returned for just that life.
+func (r *rig) misleadTwoWitnesses(diedFirst bool, leave func(*recorder.Recorder)) {
+	r.unload("a", "b")
+	r.awaitWhole()
+	time.Sleep(20 * time.Second)
+	if diedFirst {
+		r.kill("n1")
+		time.Sleep(5 * time.Second)
+	}
+	r.kill("n0")
+	memory, image := r.snapshotMemory("n0"), r.snapshot("n0")
+	time.Sleep(time.Second)
+	r.cut("n2", "n0", "n1", "recorder")
+	if diedFirst {
+		r.start("n1")
+	}
+	r.start("n0")
+	rec := r.recorder("recorder")
+	for replica, count := range map[string]int{"a": 2, "b": 99} {
+		log := Must(rec.Log("r", replica))
+		addOne(log, 2, count)
+		Check(log.Close())
+	}
+	leave(rec)
+	r.kill("n0", "n1")
+	time.Sleep(20 * time.Second)
+	r.hosts["n0"].witness = memory
+	r.heal()
+	r.rollBack("n0", image)
+	time.Sleep(10 * time.Second)
 }
 
-// Limit: A rollback of a node's volume goes unseen beside a dead node only if it misleads two witnesses: the undone life ran
-// on another machine, or the dead node returned for just that life, and in both cases no other peer heard it. A report says whenever a node
-// has restarted while another is down. What to do: delete `data.wear` after restoring a volume.
+func TestARecorderThatSawAnUndoneLifeShowsWhatItLost(t *testing.T) {
+	for _, diedFirst := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.misleadTwoWitnesses(diedFirst, func(rec *recorder.Recorder) { r.flush(rec) })
+			Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
+		})
+	}
+}
+
+func TestOpenBugARollbackThatMisleadsTwoWitnessesHidesNoSplit(t *testing.T) {
+	OpenBug(t, "rollback-that-misleads-two-witnesses")
+	for _, diedFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("the other holder died first: ", diedFirst), func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.misleadTwoWitnesses(diedFirst, func(rec *recorder.Recorder) { Check(rec.Close(r.soon())) })
+				Equal(r.T, "it agrees", r.answer(r.reader) == "agree ", false)
+			})
+		})
+	}
+}
+
 func TestAnOrdinaryRestartBesideADeadNodeIsAnswered(t *testing.T) {
 	for how, stop := range map[string]func(r *rig){
 		"both at once": func(r *rig) { r.kill("n1", "n0") },
