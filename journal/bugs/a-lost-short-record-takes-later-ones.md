@@ -12,7 +12,7 @@ Status: fixed in part. Only fresh records still do.
 
 **Test.** `TestRecordsOutliveTheLossOfEveryCopyOfAnEarlierBlock` in `internal/capture/node`, and `TestAMergedShortBlockOutlivesTheLossOfTheOneBefore` in `internal/capture/store`.
 
-**Cost.** A lightly loaded node takes 15% more CPU on small values, and 60 to 70% more on JSON. A short merge takes half as long again, and 2% more bytes. A model tester of this change then measured quiet rooms with large values: 300 of them, each with a small edit of 40 KB every 20 s. Their fresh blocks grew by 6.5 MB a minute, against 61 KB, since each minute's block has its own copy of each value. The fix stays, since that ends at the merge, or where a quarter of the disk is left.
+**Cost.** A lightly loaded node takes 15% more CPU on small values, and 60 to 70% more on JSON. A short merge takes half as long again, and 2% more bytes. [Quiet rooms with large values](quiet-rooms-with-large-values-swell-until-their-merge.md) take far more disk until their merge.
 
 **What is open.** Records rest on earlier ones while they are in a draft, which is a minute at most. If all homes are loaded, they do until their merge. Either design would triple the store's CPU at the peak, which three small nodes don't have.
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,25 @@ func TestAMergeKeepsItsSourcesIfItsFileReadsBackWrong(t *testing.T) {
 		fs.once(t, errorfs.OpOpen, unfinishedName, func() { rewrite(fs.memory, "data/blocks", unfinishedName, flip(0.5)) })
 		m.merge()
 		m.wantSound(t, coldLogs...)
+	})
+}
+
+func TestAFileThatTheStoreHasRemovedMeanwhileIsNoDamage(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		var log bytes.Buffer
+		fs, m := newTripwire(), new(merging)
+		m.Store = Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, MergeTurn: m.turn, Logger: slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))}))
+		m.scatter(t)
+		first := m.shelf.list()[0]
+		fs.once(t, errorfs.OpOpen, first.id.String(), func() { // as the merge begins to read it
+			m.shelf.finish(&first)
+			Check(m.rewrite(first, 0))
+		})
+		m.merge()
+		m.wantMerged(t)
+		Check(m.rewrite(first, 0)) // as a reclaim that had listed it does
+		Check(m.Close())
+		Equal(t, "warnings", log.String(), "")
 	})
 }
 

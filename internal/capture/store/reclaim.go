@@ -114,6 +114,9 @@ func (s *Store) moveBlocks(f blockFile, place func(location, Block) (location, e
 // keepUnread deals with a file that moveBlocks couldn't read in full. After a passing fault it is tried again.
 // What stays unreadable becomes damage, and the file is then left to the scrub until its own period is due.
 func (s *Store) keepUnread(f blockFile, unread int64) error {
+	if s.shelf.isRemoved(f.id) { // by a merge
+		return nil
+	}
 	s.options.Logger.Warn("a block file stays, since some of it can't be read", "file", f.id, "bytes", unread)
 	if _, err := s.checkEntries(map[fileID]int64{f.id: unread}, func(int) error { return s.calls.closing.Err() }); err != nil {
 		return err

@@ -450,3 +450,22 @@ func TestDraftsAreSpelledOutOnlyWhileThereIsRoomToSpare(t *testing.T) {
 		wantWhole(t, s.Store, l, 1)
 	})
 }
+
+func TestOpenBugSmallEditsOfALargeValueTakeLittleDiskBeforeTheirMerge(t *testing.T) {
+	OpenBug(t, "quiet-rooms-with-large-values-swell-until-their-merge")
+	growth := func(spells bool) (bytes int64) {
+		bubble(t, func(t *testing.T) {
+			opened := Must(Open(Options{Dir: "data", FS: vfs.NewMem(), Memory: 16 << 20, Level: shortLevel, SpellsDrafts: spells}))
+			s, l := &shortStore{merging: &merging{Store: opened}, t: t}, packtest.NewEditedLog("r", "a", 40<<10, 33)
+			defer s.Close()
+			s.shelve(l, 1, 3, 3)
+			first := s.Stats().BlockBytes
+			s.shelve(l, 4, 33, 3)
+			bytes = s.Stats().BlockBytes - first
+		})
+		return bytes
+	}
+	if idle, loaded := growth(true), growth(false); idle > 4*loaded {
+		t.Errorf("ten blocks take %d bytes on an idle node, and %d on a loaded one", idle, loaded)
+	}
+}

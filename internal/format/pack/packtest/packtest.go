@@ -47,6 +47,17 @@ func NewKeyedLog(room, replica string, seed uint64, length int) *Log {
 	})
 }
 
+// NewEditedLog is NewKeyedLog with one key, whose value of some size is random but for its end.
+func NewEditedLog(room, replica string, size, length int) *Log {
+	noise := make([]byte, size/2)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
+	var left []byte
+	return newLog(room, replica, 1, length, func(r *history.Record) {
+		r.Changes[0] = history.Change{Key: "doc", Before: left, After: fmt.Appendf(nil, `"%x %d"`, noise, r.Pos)}
+		left = r.Changes[0].After
+	})
+}
+
 func newLog(room, replica string, seed uint64, length int, edit func(*history.Record)) *Log {
 	l := &Log{Room: room, Replica: replica, Records: make([]history.Record, length+1)}
 	l.After = append(l.After, history.Checkpoint{Chain: history.ChainStart(room, replica)})
