@@ -22,24 +22,67 @@ func (r *rig) recordAndShelve() {
 	time.Sleep(time.Minute)
 }
 
-func TestOpenBugAStopCountsTowardsRetentionOnceAPeerHasRunThroughIt(t *testing.T) {
-	OpenBug(t, "stopped-node-keeps-records-past-retention")
+func TestAStopCountsTowardsRetentionOnceThePeersHaveRunThroughIt(t *testing.T) {
 	for stop, heldAfter := range map[time.Duration]int{retention / 2: 10, 2 * retention: 0} {
 		withCluster(t, 3, func(r *rig) {
 			r.recordAndShelve()
-			r.record("in the log", 1, 10, "x")
-			r.awaitWhole()
 			r.kill("n2")
 			time.Sleep(stop)
 			r.start("n2")
 			r.awaitReady("n2")
 			r.record("new", 1, 10, "x")
 			time.Sleep(20 * time.Second)
-			Equal(t, "held after the stop", [2]int{r.holds("n2", "r"), r.holds("n2", "in the log")}, [2]int{heldAfter, heldAfter})
+			Equal(r.T, "held after the stop", r.holds("n2", "r"), heldAfter)
 			time.Sleep(retention - time.Minute)
-			Equal(t, "old and new records, as the new ones' retention ends", [2]int{r.holds("n2", "r"), r.holds("n2", "new")}, [2]int{0, 10})
+			Equal(r.T, "old and new records, as the new ones' retention ends", [2]int{r.holds("n2", "r"), r.holds("n2", "new")}, [2]int{0, 10})
 		})
 	}
+}
+
+func TestOpenBugAStopCountsForTheRecordsOfAKilledNodesLastMinute(t *testing.T) {
+	OpenBug(t, "stopped-node-keeps-records-past-retention")
+	withCluster(t, 3, func(r *rig) {
+		r.record("in the log", 1, 10, "x")
+		r.awaitWhole()
+		r.kill("n2")
+		time.Sleep(2 * retention)
+		r.start("n2")
+		r.awaitReady("n2")
+		time.Sleep(20 * time.Second)
+		Equal(r.T, "held after the stop", r.holds("n2", "in the log"), 0)
+	})
+}
+
+// Its peers haven't heard it for two retentions, though it has been running.
+func TestALeapOfTheWallClockAfterALongSilenceAgesNoRecord(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.cut("n2", "n0", "n1")
+		time.Sleep(2 * retention)
+		r.record("shelved", 1, 10, "x")
+		r.shelveAll()
+		r.record("in the log", 1, 10, "x")
+		r.kill("n2")
+		r.heal()
+		r.hosts["n2"].leap.Store(int64(2 * retention))
+		r.start("n2")
+		time.Sleep(retention - time.Minute)
+		Equal(r.T, "held", [2]int{r.holds("n2", "shelved"), r.holds("n2", "in the log")}, [2]int{10, 10})
+	})
+}
+
+func TestAKillJustAfterALongStopAgesNoRecord(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.recordAndShelve()
+		r.kill("n2")
+		time.Sleep(2 * retention)
+		r.start("n2")
+		r.awaitReady("n2")
+		r.record("new", 1, 10, "x")
+		r.kill("n2")
+		r.start("n2")
+		time.Sleep(retention - time.Minute)
+		Equal(r.T, "held", r.holds("n2", "new"), 10)
+	})
 }
 
 func TestAStopCountsOnlyAsFarAsAWallClockAndAPeerAgree(t *testing.T) {
