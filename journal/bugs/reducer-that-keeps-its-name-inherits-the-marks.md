@@ -2,7 +2,7 @@
 
 **Open.** It is what [the fix for reducers of another name](marks-of-a-stand-in-reducer-hide-a-split.md) leaves.
 
-**How it shows.** The code behind a command changes. Records that the old code had cleared, and that ended equal, aren't replayed under the new. So `bisect` can agree where `--exhaustive` names a healed split that no two hashes witness.
+**How it shows.** The code behind a command changes. Records that the old code had cleared, and that ended equal, aren't replayed under the new. So `bisect` can agree where `--exhaustive` names a healed split that no two hashes witness. Nor does any other reducer replay what one with the name of the records' build has cleared.
 
 **Cause.** Nothing but its name, and the exam, tells one reducer from another. A command doesn't say which code it runs.
 

@@ -8,3 +8,13 @@ var scripts = map[string]string{
 	"nodes-cannot-be-added-in-an-overload":    "edge/nodes-cannot-be-added-in-an-overload",
 	"until-inside-a-partition-replays-it-all": "known/until-inside-a-partition-replays-it-all",
 }
+
+// measured has the open bugs that are costs at full size. Each one's page has its benchmark, or how it was measured.
+var measured = []string{
+	"an-unswept-room-takes-a-full-scan",
+	"capture-falls-behind-past-its-capacity",
+	"many-changed-loads-take-minutes",
+	"opening-many-logs-at-once-lags",
+	"some-rooms-cost-seconds-or-gigabytes",
+	"some-splits-are-listed-late",
+}

@@ -36,7 +36,7 @@ func namesIn(path string, pattern *regexp.Regexp) (names []string) {
 }
 
 func TestTheKnownIssuesAreTheBugsWithAFailingTest(t *testing.T) {
-	shown := slices.Collect(maps.Keys(scripts))
+	shown := slices.AppendSeq(slices.Clone(measured), maps.Keys(scripts))
 	Check(filepath.WalkDir(project, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bin", "node_modules"}, entry.Name()) {
 			return fs.SkipDir
