@@ -35,7 +35,7 @@ func (m *Map) statements() []string {
 	all := []string{
 		fmt.Sprint("copies ", m.Copies), fmt.Sprint("retention ", m.Retention), fmt.Sprint("level ", m.Level),
 		fmt.Sprint("seal-after ", m.SealAfter), fmt.Sprint("keep-cases ", m.KeepCases), fmt.Sprint("copies lost at map ", m.Lost),
-		fmt.Sprint("heal-after ", m.HealAfter), fmt.Sprint("losses mended up to map ", m.Mended),
+		fmt.Sprint("heal-after ", m.HealAfter), fmt.Sprint("bundles ", m.Bundles), fmt.Sprint("losses mended up to map ", m.Mended),
 	}
 	for _, n := range m.Nodes {
 		all = append(all, fmt.Sprintf("node %s: %s at %s, zone %q, credential %s", n.Name, n.State, n.Addr, n.Zone, n.Credential))
