@@ -10,7 +10,7 @@
 
 **What was weighed:** Masking only a name that is also a text misses most, since a `diff` has no payload. Masking every name leaves no paths to read.
 
-**What is left:** A map whose values are of several kinds, or that has a user called `type`, looks like a record. Nothing that is recorded tells those apart.
+**What is left:** A map whose values are of several kinds, or that has a user called `type`, [looks like a record](masking-shows-the-keys-of-a-map-with-mixed-values.md). Nothing that is recorded tells those apart.
 
 **Test:** `TestMaskingHidesNamesThatAreAMapsKeys`, `TestANameShowsOnlyIfTheAnswerProvesItARecords` and `TestARowsShapesKeepOnlyTheirOperationsAndKeys` in `internal/debug/serve`. The first was expected to fail until now. The script passes.
 

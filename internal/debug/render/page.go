@@ -24,7 +24,7 @@ var (
 )
 
 var parsedPage = sync.OnceValue(func() *template.Template {
-	return template.Must(template.New("page").Funcs(template.FuncMap{"capital": Capital}).Parse(pageTemplate))
+	return template.Must(template.New("page").Funcs(template.FuncMap{"capital": Capital, "isolated": Isolated}).Parse(pageTemplate))
 })
 
 type page struct {

@@ -71,6 +71,16 @@ func TestAQuickVerdictSaysNothingOfHealing(t *testing.T) {
 	}
 }
 
+func TestEachRightToLeftNameIsIsolatedAndAllStaysText(t *testing.T) {
+	for sentence, want := range map[string]string{
+		`replicas אב, גד and c`:  `replicas <bdi>אב</bdi>, <bdi>גד</bdi> and c`,
+		`"שלום עולם" 3 (مرحبا).`: `<bdi>&#34;שלום עולם&#34;</bdi> 3 (<bdi>مرحبا</bdi>).`,
+		`<b> "<i>א<script> &`:    `&lt;b&gt; &#34;<bdi>&lt;i&gt;א&lt;script&gt;</bdi> &amp;`,
+	} {
+		Equal(t, sentence, string(render.Isolated(sentence)), want)
+	}
+}
+
 // faults lists what is wrong with a loaded page, whatever it reports.
 const faults = `[
 	document.querySelector("script, img, iframe, link, a") && "captured text became an element",
@@ -111,6 +121,8 @@ func TestPagesInABrowser(t *testing.T) {
 		"lead":     {told["lead in a crowd"], "100 ranges", map[string]int{".held": 8, ".missing": 8, ".culprit h2": 1}},
 		"page":     {told["page of a lasting"], "u:4", map[string]int{".culprit": 2}},
 		"fix":      {told["fix"], "expected values", map[string]int{"body.agree": 1}},
+		"right to left": {judge(t, "doc-42", []string{"אב", "גד", "c"}, sim.Fault{Kind: sim.Misapplied, Replicas: b, Key: "k4"}), "Replica גד misapplied",
+			map[string]int{"header .over bdi": 2, "h1 bdi": 1}},
 		"markup": {judge(t, markup, []string{"a" + markup, "b" + markup, "c"}, sim.Fault{Kind: sim.Misapplied, Replicas: b, Key: markup}),
 			"<script>alert(1)</script>", map[string]int{".stop.wrong": 1}},
 	} {

@@ -55,6 +55,13 @@ func TestANameShowsOnlyIfTheAnswerProvesItARecords(t *testing.T) {
 	}
 }
 
+func TestOpenBugMaskingHidesTheKeysOfAMapWithMixedValues(t *testing.T) {
+	OpenBug(t, "masking-shows-the-keys-of-a-map-with-mixed-values")
+	for _, value := range []string{`{"alice":"1A","bob":false}`, `{"alice":"aisle","type":"window"}`} {
+		Equal(t, "a name shows in "+value, bytes.Contains(masked(json.RawMessage(value)), []byte("alice")), false)
+	}
+}
+
 func TestARowsShapesKeepOnlyTheirOperationsAndKeys(t *testing.T) {
 	row := masked(sweep.Cause{
 		Payload: "{alice,bob,op:cards/add,...} and {maria:[{n,type:set}]} and number", Paths: []string{"seats.alice", "seats.bob", "list:*.maria[] (reordered)"},

@@ -37,7 +37,7 @@ var templates = sync.OnceValue(func() *template.Template {
 		"name": render.Name, "names": render.Names, "lines": render.Lines, "kind": render.Kind, "capital": render.Capital, "count": render.Count[int],
 		"comma": func(n int) string { return humanize.Comma(int64(n)) },
 		"time":  func(t time.Time) string { return t.UTC().Format(time.DateTime) },
-		"ago":   humanize.Time,
+		"ago":   humanize.Time, "isolated": render.Isolated,
 	}).ParseFS(pageFiles, "pages/*.html"))
 })
 
