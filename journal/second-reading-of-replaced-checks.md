@@ -289,3 +289,11 @@ The audit's first form failed in 2 of 1,200 sound rooms. In one, the faulty repl
 | The benchmark of a store's day | Its store now has memory in proportion to the day's rate, so runs from before and after may differ by that. |
 
 One room of the campaign, beyond those that CI runs, gets a needless refusal, as it did at 24e25f30: seed 13 of `parents_that_come_late_among_lives`. It wasn't traced.
+
+## The test of reading a class once
+
+973fe1f0 had "a class's members are read once" count looks at a prototype's members, and no longer listings of its names. A model that didn't write that read it.
+
+It was looser. It still caught the descriptors that had cost most, but passed a listing of every name for every instance, which that commit had brought in, and which the old test forbade. Nothing else bounded those.
+
+The test now counts both, and allows neither to grow within a record. It fails on 973fe1f0. It is looser than the first test in one way: a class is now read anew for each record, which is how a getter in a method's place is noted. The reader made that change too, so it has had no second reading.

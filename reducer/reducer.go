@@ -41,6 +41,9 @@ type Event struct {
 	Threw *bool `cbor:"-" json:"-"`
 	// Deferred, if it isn't nil, is for Apply to set if it rejects an event that a replica would try again later. No state is worked out past it.
 	Deferred *bool `cbor:"-" json:"-"`
+	// OwnKeys, if it isn't nil, is for Apply to set if its outcome rests on what the build's marks say of the record's own keys.
+	// It is then unknown if the event needed any other.
+	OwnKeys *bool `cbor:"-" json:"-"`
 	// Exact says that the replica's decimals aren't doubles, so none may be rounded.
 	Exact bool `cbor:"-" json:"-"`
 	// Repeated says that the event is replayed many times, to see whether it has one outcome. A reducer that runs as

@@ -16,4 +16,6 @@
 
 **Fixed later: instances.** A log also notes the shapes of the instances that it has held, up to eight. If a replay asks a value of such a shape for a member that it lacks, its answer can't even confirm the record. For listed keys, as all are in a Redux state with an instance, [only hidden members count](optional-field-of-an-instance-refuses-a-healthy-room.md). "a build that has lost a check against an instance of a class isn't reproduced" was expected to fail. It costs eight bytes of each event's build for each shape, and one more run.
 
-**Open.** v0.6's records name no fields and no shapes, and nothing else in them tells a `Date` from its text. "a Date that v0.6 recorded casts doubt" is expected to fail. And where the record lists an instance, a fix that asks `instanceof`, or calls a method, can still fit a record in which nothing changed.
+**Fixed later: methods.** Where the record lists an instance, a replay that called a method broke off, and so fitted a record in which nothing changed. A run that looks for a member which such a value lacks, and ends in a `TypeError`, now confirms nothing. "a fix that calls a method of an instance doesn't confirm ..." failed without that. A healthy event that calls a method and changes nothing is no longer confirmed, which it was by luck.
+
+**Open.** v0.6's records name no fields and no shapes, and nothing else in them tells a `Date` from its text. "a Date that v0.6 recorded casts doubt" is expected to fail. And where the record lists an instance, a fix that asks `instanceof`, or calls a method with `?.`, can still fit a record in which nothing changed. The spy sees an `instanceof`, but not its class, and can't tell it from `instanceof Array` or `for ... in`. To count it would refuse the healthy rooms that use those.

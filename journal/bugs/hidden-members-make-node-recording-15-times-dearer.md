@@ -12,4 +12,6 @@
 
 **A bug of that fix.** A model tester showed that a getter which a class gained later was never noted, so `compare` said `reproduced` of a damaged room. A prototype's names are now counted each time, and it is read again if that count has changed. The test of reading a class once therefore counts looks at its members, and no longer listings of its names.
 
-**Cost.** That count, for each instance. A getter that takes a method's place isn't noted.
+That still missed a getter that takes a method's place. So the count is gone, and a log reads each prototype once for each record. "a getter is noted that a class gains later, in a method's place" failed without that.
+
+**Cost.** One reading of each class for each event.

@@ -47,15 +47,15 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// reach is an event's Beyond, Reached, Confined, Unwatched, Ordered, Threw, Deferred and Others: what a caller asks about how far an answer holds.
+// reach is an event's Beyond, Reached, Confined, Unwatched, Ordered, Threw, Deferred, OwnKeys and Others: what a caller asks about how far an answer holds.
 type reach struct {
-	beyond, reached, confined, unwatched, ordered, threw, deferred *bool
-	others                                                         *[]string
-	isExact                                                        bool // the answer's decimals must not be rounded
+	beyond, reached, confined, unwatched, ordered, threw, deferred, ownKeys *bool
+	others                                                                  *[]string
+	isExact                                                                 bool // the answer's decimals must not be rounded
 }
 
 func reachOf(event reducer.Event) reach {
-	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Deferred, event.Others, event.Exact}
+	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Deferred, event.OwnKeys, event.Others, event.Exact}
 }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
@@ -100,6 +100,9 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		if asked.unwatched != nil {
 			*asked.unwatched = said.unwatched
 		}
+		if asked.ownKeys != nil {
+			*asked.ownKeys = said.ownKeys
+		}
 		if asked.ordered != nil {
 			*asked.ordered = true
 		}
@@ -110,8 +113,8 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 
 // members are those of an answer.
 type members struct {
-	after, rejected                                              []byte
-	holds, threw, deferred, beyond, reached, confined, unwatched bool
+	after, rejected                                                       []byte
+	holds, threw, deferred, beyond, reached, confined, unwatched, ownKeys bool
 }
 
 func readMembers(answer []byte) (m members) {
@@ -133,6 +136,8 @@ func readMembers(answer []byte) (m members) {
 			m.reached = isTrue
 		case "confined":
 			m.confined = isTrue
+		case "own_keys":
+			m.ownKeys = isTrue
 		case "unwatched":
 			m.unwatched = isTrue
 		}

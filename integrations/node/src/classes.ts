@@ -1,6 +1,7 @@
-import { hiddenWord, instanceAt, instancesWord, logInstanceAt, logInstancesWord, plainKeysWord, wordAt } from "./form.js";
+import { isComputed } from "./computed.js";
+import { computedWord, hiddenWord, instanceAt, instancesWord, logInstanceAt, logInstancesWord, plainKeysWord, wordAt } from "./form.js";
 import { eachValue, replace, type Inputs } from "./inputs.js";
-import { isDateText, passForPlain } from "./json.js";
+import { isOnlyDate, passForPlain } from "./json.js";
 import { isBranch } from "./layout.js";
 
 /** Is told of each look during a run. */
@@ -49,16 +50,35 @@ export function looksForClass(form: string[], run: Run): boolean {
 /**
  * The same for those values only that are like an instance which the log has held. What such a run makes of the JSON may be
  * just what a build does that never looks, so it can't even confirm a record. If the record's own run met an instance, this may be
- * that very build, so then only a member counts that some instance has hidden from its JSON.
+ * that very build, so then only a member counts that some instance has hidden from its JSON, or one whose lack breaks the run off, as a method's does.
  */
-export function needsClass(form: string[], keysGiven: number, run: Run): boolean {
+export function needsClass(form: string[], keysGiven: number, run: Run<{ error: unknown } | undefined>): boolean {
   const words = new Set(form.filter((word) => word.startsWith(logInstancesWord)));
   if (words.size === 0 || form.includes(plainKeysWord(keysGiven))) return false;
-  const isHidden = (name: PropertyKey) => typeof name === "string" && !(name in Object.prototype) && (form.includes(hiddenWord) || form.includes(wordAt(hiddenWord, name)));
-  return looksAt(form.includes(instancesWord) ? isHidden : () => true, (value, field) => (isObject(value) && words.has(logInstancesWord)) || words.has(logInstanceAt(value, field)), run);
+  const isWatched = (value: unknown, field: string) => (isObject(value) && words.has(logInstancesWord)) || words.has(logInstanceAt(value, field));
+  if (!form.includes(instancesWord)) return looksAt(() => true, isWatched, run);
+  const seen = { lack: false, typeError: false };
+  const isHidden = (name: PropertyKey): boolean => {
+    if (typeof name !== "string" || name in Object.prototype) return false;
+    seen.lack = true;
+    return form.includes(hiddenWord) || form.includes(wordAt(hiddenWord, name));
+  };
+  return looksAt(isHidden, isWatched, (disguise) => (seen.typeError = run(disguise)?.error instanceof TypeError)) || (seen.lack && seen.typeError);
 }
 
-type Run = (disguise: (inputs: Inputs) => void) => void;
+/** Reports whether a replay was given a value like one that the log has held computed, in a key that its record may not have marked. */
+export function mayHoldComputed(form: string[], keysGiven: number, inputs: () => Inputs): boolean {
+  const words = new Set(form.filter((word) => word.startsWith(computedWord)));
+  if (words.size === 0 || form.includes(plainKeysWord(keysGiven))) return false;
+  let found = words.has(computedWord);
+  eachValue(inputs(), (holder, key, field) => {
+    const value = holder[key];
+    found ||= typeof value === "object" && value !== null && words.has(computedWord + logInstanceAt(value, field));
+  });
+  return found;
+}
+
+type Run<Thrown = unknown> = (disguise: (inputs: Inputs) => void) => Thrown;
 
 const isObject = (value: unknown): value is object => typeof value === "object" && !Array.isArray(value);
 
@@ -82,18 +102,6 @@ function fieldsOf(holder: object, isWanted: (name: string) => boolean = () => tr
   return Object.getOwnPropertyNames(holder).filter((name) => isWanted(name) && typeof Object.getOwnPropertyDescriptor(holder, name)?.value !== "function");
 }
 
-const fieldsByPrototype = new WeakMap<object, { names: number; fields: string[] }>();
-
-/** A prototype with methods is a class's, and is read again only once it has gained or lost a name. Any other may be data, which changes. */
-function inheritedFields(prototype: object): string[] {
-  const names = Object.getOwnPropertyNames(prototype).length;
-  const known = fieldsByPrototype.get(prototype);
-  if (known?.names === names) return known.fields;
-  const fields = fieldsOf(prototype);
-  if (fields.length < names) fieldsByPrototype.set(prototype, { names, fields });
-  return fields;
-}
-
 /** A log that has had more kinds of instances than this is taken to have had any object as one. */
 const maxKinds = 8;
 
@@ -102,9 +110,17 @@ export class InstanceKinds {
   readonly #words = new Set<string>();
   #objects = 0;
   readonly #hidden = new Set<string>();
+  readonly #computed = new Set<string>();
+  /** By prototype. */
+  readonly #inherited = new Map<object, string[]>();
 
   get form(): string[] {
-    return [...this.#words].sort();
+    return [...this.#words, ...(this.#computed.size > maxKinds ? [computedWord] : this.#computed)].sort();
+  }
+
+  /** A class may change, so it is read anew for each record. */
+  forgetClasses(): void {
+    if (this.#inherited.size > 0) this.#inherited.clear();
   }
 
   /** It takes a value that `toJSON` has taken. */
@@ -112,7 +128,9 @@ export class InstanceKinds {
     if (typeof value !== "object" || value === null) return;
     const hasOwnForm = "toJSON" in value && typeof value.toJSON === "function";
     const json = hasOwnForm ? (value as { toJSON(): unknown }).toJSON() : value;
-    if (hasOwnForm ? !isDateText(json) : !Array.isArray(value) && !isBranch(value)) {
+    const computed = isComputed(value, json);
+    if (computed && this.#computed.size <= maxKinds) this.#computed.add(computedWord + logInstanceAt(json, field));
+    if (hasOwnForm ? !isOnlyDate(value, json) : !Array.isArray(value) && (computed || !isBranch(value))) {
       this.#note(logInstanceAt(json, field), isObject(json));
       this.#noteHidden(value, json);
     }
@@ -124,12 +142,18 @@ export class InstanceKinds {
     if (this.#words.has(hiddenWord)) return; // a Buffer has a name for each byte
     const isNew = (name: string) => !this.#hidden.has(name) && !Object.hasOwn(Object(json) as object, name);
     for (let holder: object | null = instance; holder && holder !== Object.prototype; holder = Object.getPrototypeOf(holder) as object | null) {
-      for (const name of holder === instance ? fieldsOf(holder, isNew) : inheritedFields(holder).filter(isNew)) {
+      for (const name of holder === instance ? fieldsOf(holder, isNew) : this.#inheritedFields(holder).filter(isNew)) {
         if (this.#hidden.size === maxKinds) return void this.#words.add(hiddenWord);
         this.#hidden.add(name);
         this.#words.add(wordAt(hiddenWord, name));
       }
     }
+  }
+
+  #inheritedFields(prototype: object): string[] {
+    const fields = this.#inherited.get(prototype) ?? fieldsOf(prototype);
+    this.#inherited.set(prototype, fields);
+    return fields;
   }
 
   #note(word: string, isOfObject: boolean): void {

@@ -11,11 +11,13 @@
 //   &1x9k2f        An object with such names has been an instance in some value of this log. A lone & is any value.
 //   &@3k1p0z       Such a field has held one that was recorded as a text, a number or a list.
 //   ^3k1p0z        Such an instance has had a getter, or a field that its JSON lacks, with such a name. A lone ^ is any name.
+//   *&1x9k2f       Such a value has been computed, as by a getter of its own. A lone * is any value.
 //   !3             With those: the event listed so many keys, and read no instance.
 //   -              The event had no payload.
 //   ?              One value held both a Date and a text like one.
 //   _              The event threw a TypeError beside a value that is frozen.
 //   =              The inputs held some object twice.
+//   =3.3k1p0z      With that: such objects lay in so many places, whose fields and indexes have these hashes.
 //   /2.0           The fields that lead to an immutable state's parts had these places among their objects' fields.
 //
 // Names such as "7" are left out of a hash and an order, since JavaScript always has those first.
@@ -164,7 +166,15 @@ export const [noPayloadWord, mixedDatesWord, frozenWord] = ["-", "?", "_"];
 
 export const [logInstancesWord, twiceWord, trunkWord] = ["&", "=", "/"];
 
-export const hiddenWord = "^";
+export const heldTwiceAt = (times: number, places: Iterable<string>): string => twiceWord + [times, ...Array.from(places, (place) => hashOf([place])).sort()].join(".");
+
+/** Reads that word, if a form has it. */
+export function heldTwiceIn(form: string[]): { times: number; isAt: (place: string) => boolean } | undefined {
+  const [times, ...hashes] = form.find((word) => word.startsWith(twiceWord) && word !== twiceWord)?.slice(1).split(".") ?? [];
+  return times === undefined ? undefined : { times: Number(times), isAt: (place) => hashes.includes(hashOf([place])) };
+}
+
+export const [hiddenWord, computedWord] = ["^", "*"];
 
 export const plainKeysWord = (keys: number): string => `!${keys}`;
 

@@ -1,6 +1,6 @@
 import type { Readable, Writable } from "node:stream";
 import { within } from "./bounded.js";
-import { needsClass } from "./classes.js";
+import { mayHoldComputed, needsClass } from "./classes.js";
 import { Mixture, recordedMixture } from "./dates.js";
 import type { AnyReducer, ImmutableReducer } from "./ending.js";
 import { frozenWord, holdsWhereverUndefined, twiceWord } from "./form.js";
@@ -8,8 +8,8 @@ import { ImmutableReplay, type Outcome, type Reading, type Variation } from "./i
 import { freezeValues } from "./inputs.js";
 import { Layout, restKey, type Branch } from "./layout.js";
 import { conversionsMark, datesMark, formIn, instancesMark, nullsMark, sharingMark } from "./marks.js";
-import { confirmsNothing, deferral, guess, Rejected, serveLines } from "./reducer.js";
-import { withClonesApart } from "./sharing.js";
+import { confirmsNothing, deferral, guess, ownKeysOnly, Rejected, serveLines } from "./reducer.js";
+import { Twins, withClonesApart } from "./sharing.js";
 import { member } from "./state.js";
 
 interface Request {
@@ -39,22 +39,23 @@ function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = 
   const form = formIn(build);
   const inReading = (reading: Reading) => new ImmutableReplay(layout, reducer, payload, before, form, reading);
   const replay = inReading({});
-  const { twins } = replay;
+  const twins = new Twins(replay.inputs);
   const outcome = replay.run();
   const mixture = recordedMixture(form);
   const apart = mixture ? inReading({ mixture }).run() : outcome;
   const together = twins.isEmpty ? apart : withClonesApart(() => inReading({ mixture, twins }).run());
-  const clonedTogether = !twins.isEmpty && form.includes(twiceWord) ? inReading({ mixture, twins }).run() : outcome;
-  const likeliest = form.includes(twiceWord) ? together : apart;
+  const clonedTogether = !twins.isEmpty && form.includes(twiceWord) ? inReading({ mixture, twins }).run() : apart;
+  const { result: likeliest } = twins.asRecorded(form, (some) => inReading({ mixture, twins: some }).run()) ?? { result: apart };
   if (!likeliest) return unknown;
-  if (needsClass(form, Object.keys(before).length, (spy) => inReading({ spy }).run())) return confirmsNothing(before);
+  if (needsClass(form, Object.keys(before).length, (spy) => inReading({ spy }).run()?.thrown)) return confirmsNothing(before);
   const after = `{${Array.from(likeliest.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
-  const asGuess = guess(after) + unwatched + deferral(likeliest.thrown?.error);
-  if (!outcome || ![apart, together, clonedTogether].every((other) => other === outcome || replay.endAlike(outcome, other))) return asGuess;
+  const goesByIdentity = ![apart, together, clonedTogether].every((other) => other === likeliest || replay.endAlike(likeliest, other));
+  const asGuess = guess(after) + unwatched + deferral(likeliest.thrown?.error) + ownKeysOnly(goesByIdentity);
+  if (!outcome || goesByIdentity || (likeliest !== outcome && !replay.endAlike(outcome, likeliest))) return asGuess;
   // What passes for all of a collection may be only some of it in a rebuilt state, which may have a rest too.
   const mayLackKeys = layout.parts.some((part) => part.isCollection && replay.hasAll(part)) || !(Object.hasOwn(before, restKey) || layout.partOf(restKey));
   const reach = mayLackKeys ? unwatched : `,"confined":true`;
-  const isDisguised = disguises.some((mark) => build.includes(mark));
+  const isDisguised = disguises.some((mark) => build.includes(mark)) || mayHoldComputed(form, Object.keys(before).length, () => replay.inputs);
   const goesByUndefined = () => !holdsWhereverUndefined(form, (hasField) => replay.endAlike(outcome, inReading({ hasField }).run()));
   const goesByFreezing = () => form.includes(frozenWord) && !replay.endAlike(outcome, inReading({ spy: freezeValues }).run());
   const others = variations(replay, outcome, build);

@@ -5,7 +5,7 @@ import { isSameJSON, toJSON } from "./json.js";
 import { allKey, own, put, restKey, wholeKey, type Branch, type Layout, type Part } from "./layout.js";
 import { inForm, trunkWord, type HasField } from "./form.js";
 import type { Inputs } from "./inputs.js";
-import { Twins } from "./sharing.js";
+import type { Twins } from "./sharing.js";
 import { isInherited, watch } from "./watch.js";
 
 export interface Outcome {
@@ -78,8 +78,8 @@ export class ImmutableReplay {
     return { payload, before: values as unknown as Branch, names: [restKey, ...parts.map((part) => part.name)], collections: values.filter((_, i) => parts[i - 1]?.isCollection) };
   }
 
-  get twins(): Twins {
-    return new Twins(this.#named(this.#inputs));
+  get inputs(): Inputs {
+    return this.#named(this.#inputs);
   }
 
   /** Reports whether all of a part is given. */

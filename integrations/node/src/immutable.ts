@@ -1,5 +1,6 @@
+import { isAlike } from "./alike.js";
 import { Patience } from "./bounded.js";
-import { Copier, isAlike } from "./copies.js";
+import { Copier } from "./copies.js";
 import { endingOf, type AnyReducer, type Ending, type ImmutableReducer } from "./ending.js";
 import { trunkWord } from "./form.js";
 import { ImmutableReplay } from "./immutable-replay.js";

@@ -6,7 +6,7 @@ export const datesMark = "(with dates)";
 /** It met or left a class's instance, which its record has as a plain object. */
 export const instancesMark = "(with classes)";
 
-/** It converted an instance whose JSON converts otherwise. No replay can see whether that mattered. */
+/** It converted an instance whose JSON converts otherwise, or met a value whose JSON is computed. No replay can see whether that mattered. */
 export const conversionsMark = "(with conversions)";
 
 /** It changed an object that several keys hold. A replay gets a copy for each. */

@@ -1,3 +1,4 @@
+import { heldTwiceAt, heldTwiceIn, twiceWord } from "./form.js";
 import { eachValue, replace, type Inputs } from "./inputs.js";
 import { isBranch } from "./layout.js";
 
@@ -35,16 +36,43 @@ export class Holders {
   }
 }
 
-function eachObject(value: unknown, visit: (object: object) => void): void {
-  if (typeof value !== "object" || value === null) return;
-  visit(value);
-  if ("toJSON" in value && typeof value.toJSON === "function") return; // its fields aren't what is recorded, and may hold itself
-  for (const inner of Array.isArray(value) ? (value as unknown[]) : Object.values(value)) eachObject(inner, visit);
+/** Is told of an object, the field that it lies in, and its index if that holds a list. It gives `false` to pass over what the object holds. */
+type Visit = (object: object, field: string, index?: number) => unknown;
+
+const isObject = (value: unknown): value is Record<string, unknown> => typeof value === "object" && value !== null;
+
+const hasOwnForm = (object: object): object is { toJSON(): unknown } => "toJSON" in object && typeof object.toJSON === "function";
+
+function eachObject(value: unknown, visit: Visit, field = "", index?: number): void {
+  if (!isObject(value) || visit(value, field, index) === false) return;
+  if (hasOwnForm(value)) eachLasting(value, value, visit, field);
+  else if (Array.isArray(value)) for (let i = 0; i < value.length; i++) eachObject(value[i], visit, field, i);
+  else for (const name of Object.keys(value)) eachObject(value[name], visit, name);
+}
+
+/**
+ * Visits the objects in what `toJSON` gives that it doesn't make anew each time, by holding two of its results side by side.
+ * An instance's own fields aren't what is recorded, and may hold itself.
+ */
+function eachLasting(one: object, other: object, visit: Visit, field: string): void {
+  const below = (a: unknown, b: unknown, name: string, index?: number): void => {
+    if (a === b) eachObject(a, visit, name, index);
+    else if (isObject(a) && isObject(b)) eachLasting(a, b, visit, name);
+  };
+  if (one instanceof Date || ArrayBuffer.isView(one)) return;
+  if (hasOwnForm(one)) {
+    const json = one.toJSON();
+    if (isObject(json) && hasOwnForm(other)) below(json, other.toJSON(), field);
+  } else if (Array.isArray(one)) {
+    for (const [i, element] of one.entries()) below(element, (other as unknown[])[i], field, i);
+  } else {
+    for (const [name, inner] of Object.entries(one)) below(inner, (other as Record<string, unknown>)[name], name);
+  }
 }
 
 export function holdsFrozen(value: unknown): boolean {
   let found = false;
-  eachObject(value, (object) => (found ||= !Object.isExtensible(object)));
+  eachObject(value, (object) => !(found ||= !Object.isExtensible(object)));
   return found;
 }
 
@@ -80,13 +108,41 @@ export class SharedObjects {
   }
 }
 
-/** Notes whether an event's inputs hold any object twice. */
+/** Names where an object lies. All of a collection's members may hold one constant in the same field, which is then one name. */
+const placeOf = (field: string, index?: number | string): string => (index === undefined ? field : `${field}/${index}`);
+
+/** With more names than this, a record says only that some object was held twice. */
+const maxPlaces = 8;
+
+/** Notes where an event's inputs hold any object twice. */
 export class Meetings {
-  anyTwice = false;
-  readonly #met = new Set<object>();
+  /** How often such objects are held in all, less what lies in one that was met before. */
+  #times = 0;
+  readonly #places = new Set<string>();
+  /** Where each object was first met, until it is met again. */
+  readonly #met = new Map<object, string | undefined>();
+
+  get anyTwice(): boolean {
+    return this.#times > 0;
+  }
+
+  /** Gives the words for an event that has met such an object, or one that another key holds. */
+  get form(): string[] {
+    return this.#places.size > maxPlaces ? [twiceWord] : [twiceWord, heldTwiceAt(this.#times, this.#places)];
+  }
 
   add(value: unknown): void {
-    if (!this.anyTwice) eachObject(value, (object) => (this.anyTwice ||= this.#met.size === this.#met.add(object).size));
+    if (this.#places.size > maxPlaces) return;
+    eachObject(value, (object, field, index) => {
+      if (!this.#met.has(object)) return this.#met.set(object, placeOf(field, index));
+      for (const place of [this.#met.get(object), placeOf(field, index)]) {
+        if (place === undefined) continue;
+        this.#times++;
+        if (this.#places.size <= maxPlaces) this.#places.add(place);
+      }
+      this.#met.set(object, undefined);
+      return false;
+    });
   }
 
   /** A rejected event is kept for long. */
@@ -95,20 +151,36 @@ export class Meetings {
   }
 }
 
+interface Twin {
+  object: object;
+  json: string;
+  place: string;
+}
+
 /** The objects in a replay's inputs that are equal to another. The replica may have held them as one, which `===` would tell. */
 export class Twins {
   /** By their turns in `eachValue`. */
-  readonly #found = new Map<number, { object: object; json: string }>();
+  readonly #found = new Map<number, Twin>();
 
   /** It takes the inputs before they are run on. */
-  constructor(inputs: Inputs) {
-    const first = new Map<string, [number, object]>();
-    eachTurn(inputs, (turn, object) => {
-      const json = JSON.stringify(object);
-      const earlier = first.get(json);
-      if (earlier) this.#found.set(earlier[0], { object: earlier[1], json }).set(turn, { object, json });
-      else first.set(json, [turn, object]);
+  constructor(inputs?: Inputs) {
+    const first = new Map<string, [number, Twin]>();
+    if (!inputs) return;
+    eachTurn(inputs, (turn, object, place) => {
+      const twin = { object, json: JSON.stringify(object), place };
+      const earlier = first.get(twin.json);
+      if (earlier) this.#found.set(...earlier).set(turn, twin);
+      else first.set(twin.json, [turn, twin]);
     });
+  }
+
+  /** Makes a run with those twins made one that a form says were, or gives nothing if it says that none were. */
+  asRecorded<Result>(form: string[], run: (twins: Twins) => Result): { result: Result } | undefined {
+    if (!form.includes(twiceWord)) return undefined;
+    const [held, some] = [heldTwiceIn(form), new Twins()];
+    for (const [turn, twin] of this.#found) if (held?.isAt(twin.place) ?? true) some.#found.set(turn, twin);
+    if (some.isEmpty) return undefined;
+    return { result: some.#found.size === held?.times ? run(some) : withClonesApart(() => run(some)) };
   }
 
   get isEmpty(): boolean {
@@ -123,7 +195,7 @@ export class Twins {
   /** Makes one object of each set of them, in another copy of the inputs. */
   readonly share = (inputs: Inputs): void => {
     const first = new Map<string, object>();
-    eachTurn(inputs, (turn, object, put) => {
+    eachTurn(inputs, (turn, object, _, put) => {
       const json = this.#found.get(turn)?.json;
       if (json === undefined) return;
       if (first.has(json)) put(first.get(json));
@@ -140,11 +212,11 @@ function isStill(object: object, json: string): boolean {
   }
 }
 
-function eachTurn(inputs: Inputs, visit: (turn: number, object: object, put: (other: unknown) => void) => void): void {
+function eachTurn(inputs: Inputs, visit: (turn: number, object: object, place: string, put: (other: unknown) => void) => void): void {
   let turn = 0;
-  eachValue(inputs, (holder, key) => {
-    const value = holder[key];
-    if (typeof value === "object" && value !== null) visit(turn++, value, (other) => { replace(holder, key, other); });
+  eachValue(inputs, (holder, key, field) => {
+    const [value, index] = [holder[key], Array.isArray(holder) && holder !== inputs.before ? key : undefined];
+    if (isObject(value)) visit(turn++, value, placeOf(field, index), (other) => { replace(holder, key, other); });
   });
 }
 

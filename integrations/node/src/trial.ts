@@ -5,7 +5,8 @@
 //
 // A reducer copies a collection to change one member, and nothing shows what it then reads from the copy, or counts in it.
 // So to list a collection, as a copy does, is to read all its members.
-import { Copier, isAlike } from "./copies.js";
+import { isAlike } from "./alike.js";
+import { Copier } from "./copies.js";
 import { endingOf, type AnyReducer, type Ending } from "./ending.js";
 import type { Layout, Part } from "./layout.js";
 import { isInherited, watch } from "./watch.js";

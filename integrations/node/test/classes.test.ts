@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { InstanceKinds } from "../src/classes.js";
 import { hiddenWord, wordAt } from "../src/form.js";
+import { EverHeld, TrackedState } from "../src/state.js";
 
 /** Counts how often an object's names are listed, and its members looked at. */
 function counted<Target extends object>(target: Target) {
@@ -16,7 +17,7 @@ function counted<Target extends object>(target: Target) {
 const hiddenIn = (kinds: InstanceKinds) => kinds.form.filter((word) => word.startsWith(hiddenWord));
 const wordsFor = (...names: string[]) => names.map((name) => wordAt(hiddenWord, name)).sort();
 
-test("a class's members are read once, and each instance's own every time", () => {
+test("a class's members are read once for an event, and each instance's own every time", () => {
   class Card {
     votes = 0;
     get isNew(): boolean {
@@ -26,27 +27,37 @@ test("a class's members are read once, and each instance's own every time", () =
   const [{ count, proxy }, kinds] = [counted(Card.prototype), new InstanceKinds()];
   const card = () => Object.setPrototypeOf(new Card(), proxy) as Card;
   kinds.add(card());
-  const atFirst = count.looks;
+  const atFirst = { ...count };
   kinds.add([card(), Object.assign(card(), { lock: 1, toJSON: () => ({ votes: 0 }) })]);
-  assert.deepEqual([count.looks, hiddenIn(kinds)], [atFirst, wordsFor("isNew", "lock")]);
+  assert.deepEqual([count, hiddenIn(kinds)], [atFirst, wordsFor("isNew", "lock")]);
 });
 
-test("a getter is noted that a class gains later", () => {
-  class Card {
-    votes = 0;
-  }
-  const kinds = new InstanceKinds();
-  kinds.add(new Card());
-  Object.defineProperty(Card.prototype, "locked", { get: () => true });
-  kinds.add(new Card());
-  assert.deepEqual(hiddenIn(kinds), wordsFor("locked"));
-});
+/** Has an event read a value. */
+function readIn(held: EverHeld, value: object): void {
+  new TrackedState(() => ({ value }), undefined, held).get("value");
+}
+
+for (const name of ["locked", "isNew"]) {
+  test(`a getter is noted that a class gains later, ${name === "isNew" ? "in a method's place" : "with a new name"}`, () => {
+    class Card {
+      votes = 0;
+      isNew(): boolean {
+        return this.votes === 0;
+      }
+    }
+    const held = new EverHeld();
+    readIn(held, new Card());
+    Object.defineProperty(Card.prototype, name, { get: () => true });
+    readIn(held, new Card());
+    assert.deepEqual(hiddenIn(held.instances), wordsFor(name));
+  });
+}
 
 test("a field is noted that inherited data gains later", () => {
-  const [defaults, kinds] = [{ a: 1 }, new InstanceKinds()];
-  kinds.add(Object.create(defaults));
-  kinds.add(Object.create(Object.assign(defaults, { b: 1 })));
-  assert.deepEqual(hiddenIn(kinds), wordsFor("a", "b"));
+  const [defaults, held] = [{ a: 1 }, new EverHeld()];
+  readIn(held, Object.create(defaults) as object);
+  readIn(held, Object.create(Object.assign(defaults, { b: 1 })) as object);
+  assert.deepEqual(hiddenIn(held.instances), wordsFor("a", "b"));
 });
 
 test("no names are listed once any may be hidden", () => {

@@ -6,8 +6,8 @@ import { first, immutable, keyedBy, keys, type Board, type Move } from "./lanes.
 import { odd } from "./oddities.js";
 import { newRoom, openBug } from "./rig.js";
 
-/** Has a replica make the moves with each build. */
-async function play(style: string, name: string, moves: Move[], builds: (typeof immutable)[]) {
+/** Has a replica make the moves with each build. It may drop one kind before it reads any key. */
+async function play(style: string, name: string, moves: Move[], builds: (typeof immutable)[], drops?: Move["does"]) {
   const room = newRoom(`${style} ${name}`);
   for (const [n, build] of builds.entries()) {
     let board = first();
@@ -15,8 +15,8 @@ async function play(style: string, name: string, moves: Move[], builds: (typeof 
     const log = style === "keyed" ? new Log(room.recorder, { ...where, state: () => board as unknown as Record<string, unknown> }) : new ImmutableLog(room.recorder, { ...where, keys, state: () => board });
     for (const [i, payload] of structuredClone(moves).entries()) {
       const event = { id: `u:${i + 1}`, payload };
-      if (log instanceof ImmutableLog) board = (log as ImmutableLog<Board>).reduce(board, event, build);
-      else log.apply(event, keyedBy(build));
+      if (log instanceof ImmutableLog) board = (log as ImmutableLog<Board>).reduce(board, event, payload.does === drops ? (same) => same : build);
+      else log.apply(event, payload.does === drops ? () => undefined : keyedBy(build));
     }
   }
   await room.recorder.close();
@@ -42,6 +42,16 @@ for (const style of ["keyed", "immutable"]) {
     });
   }
 
+  test(`${style}: only the equal objects that were one are guessed to be`, async () => {
+    const room = await play(style, "one of two", [add, structuredClone(add), { does: "select" }, { does: "drop selected" }], [immutable]);
+    assert.equal(room.run("compare").status, 0);
+  });
+
+  test(`${style}: a guess that fetched objects were apart confirms no dropped event`, async () => {
+    const room = await play(style, "dropped", [add, { does: "select" }, { does: "drop selected" }], [immutable], "drop selected");
+    assert.deepEqual([room.run("compare").status, room.run("rebuild", "r0").status], [3, 3]);
+  });
+
   test(`${style}: no state is rebuilt past an event that the reducer defers`, async () => {
     const addsTwice = (board: Board, move: Move) => (move.does === "add" ? immutable(immutable(board, move), structuredClone(move)) : immutable(board, move));
     const { status, stderr } = (await play(style, "deferred", [add, { does: "spend" }], [addsTwice])).run("rebuild", "r0");
@@ -50,12 +60,24 @@ for (const style of ["keyed", "immutable"]) {
   });
 }
 
+class Day {
+  get weekday(): number {
+    return 6;
+  }
+  toJSON(): string {
+    return new Date(0).toJSON();
+  }
+}
+
 const oddities: [string, string | undefined, unknown, number][] = [
   ["no payload", undefined, 0, 0],
   ["a Date beside a text", "pin the newest", [{ at: new Date(1).toJSON() }, { at: new Date(2) }], 3],
   ["an undefined field that comes first", "fill a field", { a: undefined, b: 1 }, 3],
   ["equal rows in a clone", "vote in a clone", [{ votes: 0 }, { votes: 0 }, ...Array<object>(2).fill({ votes: 5 })], 0],
   ["an optional field of an instance", "ask for a lock", new (class Card { votes = 0; })(), 0],
+  ["a row that is held twice in a clone", "vote in a clone", Array<object>(2).fill({ votes: 0 }), 0],
+  ["a library's date", "ask for the weekday", { due: new Day() }, 3],
+  ["a kind of Date", "ask for the weekday", { due: Object.assign(new (class extends Date {})(0), { weekday: 6 }) }, 3],
   ["a frozen value", "add to a number", Object.freeze({ n: 1 }), 0],
   ["a list with a named field", "ask for a lock", Object.assign([1], { locked: true }), 3],
 ];
@@ -73,6 +95,44 @@ for (const [name, payload, v, status] of oddities) {
   });
 }
 
+test("a fix that calls a method of an instance doesn't confirm a record in which nothing changed", async () => {
+  class Price {
+    cents = 5;
+    toFixed(): string {
+      return (this.cents / 100).toFixed(2);
+    }
+  }
+  const [room, state] = [newRoom("method"), { v: new Price(), out: 0 }];
+  new Log(room.recorder, { room: "method", replica: "a", state: (): Record<string, unknown> => state }).apply({ id: "u:1", payload: "call a method" }, (_, held) => void held.get("v"));
+  await room.recorder.close();
+  assert.equal(room.run("compare", "--reducer-cmd", "node oddities.js").status, 3);
+});
+
+test("a change to an object that another key holds through its toJSON leaves a gap", async () => {
+  class Task {
+    constructor(readonly project: object) {}
+    toJSON(): object {
+      return { project: this.project, made: [{}] };
+    }
+  }
+  const project = { edits: 0 };
+  for (const [name, other] of Object.entries({ shared: project, copied: { ...project } })) {
+    const [room, state] = [newRoom(`${name} project`), { v: new Task(project), w: new Task(other) }];
+    new Log(room.recorder, { room: `${name} project`, replica: "a", state: () => state }).apply({ id: "u:1", payload: "edit the project" }, odd);
+    await room.recorder.close();
+    assert.equal(room.errors.some((error) => error.includes(`changed the key "w"`)), name === "shared");
+  }
+});
+
+test("so does a change to one that toJSON copies", openBug("object-that-tojson-copies-is-shared-unseen"), async () => {
+  const project = { edits: 0 };
+  const task = () => ({ project, toJSON: () => ({ project: { ...project } }) });
+  const [room, state] = [newRoom("copy"), { v: task(), w: task() }];
+  new Log(room.recorder, { room: "copy", replica: "a", state: () => state }).apply({ id: "u:1", payload: "edit the project" }, odd);
+  await room.recorder.close();
+  assert.match(room.errors.join(), /changed the key "w"/);
+});
+
 /** Has two replicas vote for the first of two equal rows. The second may then slip. */
 async function verdictOnVote(name: string, payload: string, more: object, slips: boolean): Promise<string> {
   const room = newRoom(name);
@@ -87,10 +147,11 @@ async function verdictOnVote(name: string, payload: string, more: object, slips:
   return slips ? room.verdict("oddities.js") : `compare exits ${String(room.run("compare", "--reducer-cmd", "node oddities.js").status)}`;
 }
 
-test("equal rows that are told apart by === are reproduced beside a constant that is held twice", openBug("one-shared-constant-refuses-a-healthy-room-with-equal-rows"), async () => {
+test("equal rows that are told apart by === are reproduced beside a constant that is held twice", async () => {
   const none: string[] = [];
   assert.equal(await verdictOnVote("two lists", "vote by identity", { admins: [], banned: [] }, false), "compare exits 0");
   assert.equal(await verdictOnVote("one list", "vote by identity", { admins: none, banned: none }, false), "compare exits 0");
+  assert.equal(await verdictOnVote("one list, cloned", "vote in a library's clone", { admins: none, banned: none }, false), "compare exits 0");
 });
 
 test("a slip is named though the reducer changes a library's clone of equal rows", openBug("lodash-clone-of-equal-rows-still-costs-the-verdict"), async () => {

@@ -108,7 +108,7 @@ type Examiner struct {
 func (x *Examiner) Apply(event reducer.Event, keys []history.Change) error {
 	err := x.Reducer.Apply(event, keys)
 	if !event.Repeated && len(x.recent)+len(x.Exam.Calls) < examCalls {
-		event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Deferred, event.Others = nil, nil, nil, nil, nil, nil, nil, nil
+		event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Deferred, event.OwnKeys, event.Others = nil, nil, nil, nil, nil, nil, nil, nil, nil
 		x.recent = append(x.recent, Call{Event: event, Before: slices.Clone(keys), Result: digest(keys, err)})
 	}
 	return err

@@ -70,7 +70,7 @@ const (
 
 // Fetch replays an event again with the keys that it asks for, until it asks for none. It fails with ErrLacksKey if it can't.
 func (r *Replayer) Fetch(x Result, state Keys) (_ Result, err error) {
-	mayHaveFields := false
+	mayHaveFields, lacked := false, x.Lacked()
 	for round := 1; x.Asks() && err == nil; round++ {
 		named, all := x.said.others, map[string][]byte(nil)
 		wantsAll := len(named) == 0 || x.said.unwatched
@@ -106,7 +106,9 @@ func (r *Replayer) Fetch(x Result, state Keys) (_ Result, err error) {
 			x.hadAll, x.settled = true, true
 		}
 	}
-	if err == nil && mayHaveFields && x.Status == Sure && x.said.ordered {
+	if lacked && x.said.ownKeys && x.Status == Sure {
+		return x.failed(Unsure), err
+	} else if err == nil && mayHaveFields && x.Status == Sure && x.said.ordered {
 		return r.doubtOrder(x)
 	}
 	return x, err
@@ -147,7 +149,7 @@ func (x Result) Wants() Wants {
 	if !x.Asks() {
 		return Wants{}
 	}
-	return Wants{&reach{unwatched: x.said.unwatched, reached: true, others: x.said.others}}
+	return Wants{&reach{unwatched: x.said.unwatched, reached: x.Lacked(), others: x.said.others}}
 }
 
 // RunWith is Run and then Fetch. It spares the first replay where it is known what that wants.

@@ -381,9 +381,9 @@ func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value, guess b
 
 // reach is what a reducer says of how far its answer holds.
 type reach struct {
-	beyond, reached, confined, unwatched, ordered, threw, deferred bool
-	others                                                         []string
-	spelling                                                       *spelling // that it is asked in, or nil
+	beyond, reached, confined, unwatched, ordered, threw, deferred, ownKeys bool
+	others                                                                  []string
+	spelling                                                                *spelling // that it is asked in, or nil
 }
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
@@ -394,6 +394,7 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 	if reach != nil {
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
 		event.Reached, event.Unwatched, event.Others, event.Deferred = &reach.reached, &reach.unwatched, &reach.others, &reach.deferred
+		event.OwnKeys = &reach.ownKeys
 	}
 	if reach != nil && reach.spelling != nil {
 		return reach.spelling.apply(r, event, keys)

@@ -1,0 +1,42 @@
+// A replay of a value whose JSON is worked out is only a guess.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Log } from "../src/index.js";
+import { computed, vote, type Poll } from "./polls.js";
+import { newRoom } from "./rig.js";
+
+/** Has a replica apply each vote with a build. */
+async function play(name: string, make: () => Poll, builds: (typeof vote)[]) {
+  const [room, state] = [newRoom(name), { poll: make() }];
+  const log = new Log(room.recorder, { room: name, replica: "x", state: () => state });
+  for (const [i, build] of builds.entries()) log.apply({ id: `u:${i + 1}`, payload: i === 0 ? "b" : "a" }, build);
+  await room.recorder.close();
+  assert.deepEqual(room.errors, []);
+  return (command: string, ...args: string[]) => room.run(command, ...args, "--reducer-cmd", "node polls.js").status;
+}
+
+for (const [name, make] of Object.entries(computed)) {
+  test(`a healthy room doesn't differ for ${name}, nor is it rebuilt otherwise`, async () => {
+    const run = await play(name, make, [vote, vote, vote, vote]);
+    assert.deepEqual([run("compare"), run("rebuild", "x")], [3, 3]);
+  });
+}
+
+test("an event that was dropped isn't mended on the JSON of a value with a getter", async () => {
+  const run = await play("dropped", () => ({ a: 2, b: 1, open: true, votes: [], get quorum() { return this.a + this.b >= 4; } }), [() => undefined]);
+  assert.equal(run("rebuild", "x"), 3);
+});
+
+test("an instance whose toJSON gives just its fields is still replayed", async () => {
+  class Bare {
+    a = 0;
+    b = 0;
+    votes: string[] = [];
+    open = true;
+    quorum = false;
+    toJSON(): Poll {
+      return { a: this.a, b: this.b, votes: [...this.votes], open: this.open, quorum: this.quorum };
+    }
+  }
+  assert.equal((await play("bare", () => new Bare(), [vote, () => undefined]))("compare"), 1);
+});
