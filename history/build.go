@@ -11,7 +11,7 @@ const DefaultBuild = "kv"
 // Caveats say why a replay of an event may not give its record, though the replica was right.
 //
 // They are stored as marks at the end of the record's build, as in "v1 (with dates)", so that its hash covers them and a reducer
-// command of any release is told. Only this file and numbers.go know that.
+// command of any release is told. Only this file, numbers.go and padding.go know that.
 type Caveats uint8
 
 // The caveats. The Node package records them, and its reducer command calls a replay a guess where one may bear on it.
@@ -42,6 +42,7 @@ func (c Caveats) Has(some Caveats) bool { return c&some != 0 }
 // ParseBuild parts a build, as it was recorded, into its name and the event's caveats.
 func ParseBuild(marked string) (build string, caveats Caveats) {
 	marked, _ = ParseNumberMarks(marked)
+	marked, _ = CutPadding(marked)
 	for bit, mark := range caveatMarks {
 		if rest, has := strings.CutSuffix(marked, mark); has {
 			build, caveats = ParseBuild(strings.TrimSuffix(rest, " "))

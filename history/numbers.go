@@ -138,6 +138,7 @@ func (r *Record) spelt(wholeFloat canon.Spelling) *Record {
 // WithoutNumberMarks returns a canonical record as releases up to v0.6 stored one with the same values. That is itself if it has none.
 func (r *Record) WithoutNumberMarks() *Record {
 	build, _ := ParseNumberMarks(r.MarkedBuild())
+	build, _ = CutPadding(build)
 	return r.withBuild(build)
 }
 

@@ -24,7 +24,8 @@ func appendRequest(line []byte, event reducer.Event, keys []history.Change) []by
 
 // appendEvent leaves the object open.
 func appendEvent(line []byte, event reducer.Event) []byte {
-	line = canon.AppendText(append(line, `{"id":`...), event.ID.String())
+	_, digits := history.CutPadding(event.Build)
+	line = canon.AppendText(append(line, `{"id":`...), event.ID.Padded(digits))
 	payload := event.Payload
 	// A command that knows nothing of late rejections still gets a payload of its own kind.
 	if event.Caveats().Has(history.RejectedEarlier) && canon.IsObject(payload) && canon.IsObject(canon.Member(payload, "read")) {
@@ -34,7 +35,7 @@ func appendEvent(line []byte, event reducer.Event) []byte {
 }
 
 func endRequest(line []byte, build string) []byte {
-	if build != "" && build != history.DefaultBuild {
+	if build, _ = history.CutPadding(build); build != "" && build != history.DefaultBuild {
 		line = canon.AppendText(append(line, `,"build":`...), build)
 	}
 	return append(line, "}\n"...)

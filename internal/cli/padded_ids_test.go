@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// signing is a line of an event that stores its own id.
+func signing(replica, id, stored string) string {
+	return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"id":%q,"payload":0,"reducer":"v1","before":{"by":null},"after":{"by":%q}}`+"\n", replica, id, stored)
+}
+
+func TestAReducerCommandIsGivenAnIDAsItWasPadded(t *testing.T) {
+	const signs = `sed -u 's/^{"id":\("[^"]*"\).*"build":"v1"}$/{"after":{"by":\1}}/'`
+	for _, flags := range [][]string{nil, {"--exact-decimals"}} {
+		healthy := captureOf(t, signing("a", "kim:0001", "kim:0001")+signing("b", "kim:0001", "kim:0001"), flags...)
+		healthy.run("", 0, "agree", "bisect", "r", "--reducer-cmd", signs)
+		healthy.run("", 0, "reproduced", "compare", "--reducer-cmd", signs)
+
+		copied := captureOf(t, healthy.run("", 0, "", "cat", "r", "a")+signing("b", "kim:0001", "kim:1"))
+		copied.run("", 1, "b misapplied", "bisect", "r", "--reducer-cmd", signs)
+	}
+}
+
+func TestALineThatWasSavedWithNoMarkOfItsPaddingIsTheSameWhenGivenAgain(t *testing.T) {
+	padded := signing("a", "kim:0001", "x") + signing("b", "kim:0001", "x")
+	plain := strings.ReplaceAll(padded, "kim:0001", "kim:1")
+	for _, order := range [][2]string{{plain, padded}, {padded, plain}, {padded, padded}} {
+		c := captureOf(t, order[0])
+		c.run(order[1], 0, "", "record")
+		c.run("", 0, `"id":"kim:1"`, "cat", "r", "a")
+	}
+}

@@ -1,0 +1,15 @@
+# A padded event id blames a sound replica
+
+**Found by** a model tester of the clients, with plain JSON and no fault.
+
+**How it showed.** The host wrote ids such as `kim:0003`, so that they sort as texts, and its reducer kept the greatest as a key's last writer. The healthy room got `misapplied`, `compare` said `differs`, and `rebuild` printed other ids.
+
+**Cause.** A record has the id's number, and a replay was given that printed anew, as `kim:3`.
+
+**Fix.** The parser of lines notes the width as a mark of the record's build, as it does for floats. A reducer command is given the id as it was written, and the build without that mark. To refuse such ids would have lost records that v0.6 takes. A line that v0.6 saved still counts as the same when it is given again.
+
+**What is left.** Records of v0.6 have no such mark, so their replays get the plain id. Nothing stored could tell.
+
+**Tests.** `TestAReducerCommandIsGivenAnIDAsItWasPadded` in `internal/cli` failed without the fix. The test after it guards lines that are given again.
+
+**Cost.** About 17 bytes a record before compression, only where ids are padded. It is a new mark in a free text, so no format's layout changes.
