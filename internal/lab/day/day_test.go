@@ -110,7 +110,7 @@ func TestWrongAnswersAndLostRecordsFailTheDay(t *testing.T) {
 	flags := pflag.NewFlagSet("", pflag.PanicOnError)
 	options.AddFlags(flags)
 	Check(flags.Parse(tinyDay))
-	options.Program = []string{os.Args[0], agreeable}
+	options.Program, options.ExportMissedTo = []string{os.Args[0], agreeable}, t.TempDir()
 	posts := Must(fleet.ListenForPosts("127.0.0.1:0"))
 	defer posts.Close()
 	running := Must(launch.Start(t.Context(), launch.Options{Dir: t.TempDir(), Sweepers: 1, Webhook: posts.URL, Program: []string{os.Args[0], "bench", "objects"}}))

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -34,13 +35,14 @@ func roomsOf(t *truth, p period) Rooms {
 
 // Figures are a day's results.
 type Figures struct {
-	Options Options  `json:"options"`
-	Load    Load     `json:"load"`
-	Targets []Target `json:"targets"`
-	Rows    []Row    `json:"rows"`
-	Misses  []Miss   `json:"misses"`
-	Slowest []Slow   `json:"slowest"`
-	Leads   int      `json:"leads"` // that were checked
+	Options Options       `json:"options"`
+	Load    Load          `json:"load"`
+	Targets []Target      `json:"targets"`
+	Rows    []Row         `json:"rows"`
+	Misses  []Miss        `json:"misses"`
+	Wrongs  []WrongAnswer `json:"wrong,omitempty"`
+	Slowest []Slow        `json:"slowest"`
+	Leads   int           `json:"leads"` // that were checked
 
 	ReadBack bench.ReadBack `json:"read_back,omitzero"`
 }
@@ -76,6 +78,16 @@ type Miss struct {
 	Topics  map[Topic]int `json:"topics"`
 	Room    string        `json:"room"` // of the example
 	Example string        `json:"example"`
+}
+
+// WrongAnswer is one that was graded so, with all that it said.
+type WrongAnswer struct {
+	Room   string          `json:"room"`
+	Topic  Topic           `json:"topic"`
+	Args   []string        `json:"args,omitempty"`
+	Why    string          `json:"why"`
+	Said   json.RawMessage `json:"said,omitempty"`
+	KeptIn string          `json:"kept_in,omitempty"` // the file that has the truth too, beside the room's export
 }
 
 // Slow is a right answer that took longer than its goal.
@@ -166,6 +178,9 @@ func (f *Figures) addAnswers(all answers) {
 			f.addRow(rooms, topic, all.in(rooms).on(topic))
 		}
 		f.addMisses(all.in(rooms))
+	}
+	for _, a := range all.graded(Wrong) {
+		f.Wrongs = append(f.Wrongs, WrongAnswer{Room: a.Room, Topic: a.Topic, Args: a.Args, Why: a.Why, Said: a.Said, KeptIn: a.keptIn})
 	}
 	f.addSlowest(all)
 	f.addTargets(all)

@@ -193,6 +193,7 @@ func TestPostsAreHeldToTheTruth(t *testing.T) {
 	} {
 		d := &day{prefix: "r"}
 		d.onCall = newOnCall(t.Context(), d)
+		d.onCall.keeper.count = mostWrongKept // there is no cluster to export from
 		d.truths.Store("r", sharedTruth{newScene(c.kind).truth, new(sync.Mutex)})
 		Check(d.judgeFindings(posted, []post{{[]byte(c.body), second(30)}}, new(listing)))
 		d.onCall.wait()

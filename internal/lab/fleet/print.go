@@ -41,12 +41,25 @@ func (f *Figures) Print(out io.Writer) error {
 	return w.Flush()
 }
 
-// PrintAnswers writes each topic's grades and times, the causes of the misses, and the slowest answers.
+// PrintAnswers writes each topic's grades and times, the causes of the misses, and the slowest and the wrong answers.
 func (f *Figures) PrintAnswers(w *tabwriter.Writer) {
 	for _, rooms := range allRooms {
 		f.printRooms(w, rooms)
 	}
 	f.printSlowest(w)
+	f.printWrongs(w)
+}
+
+func (f *Figures) printWrongs(w io.Writer) {
+	if len(f.Wrongs) > 0 {
+		fmt.Fprint(w, "\nWrong answers\n")
+	}
+	for _, a := range f.Wrongs[:min(len(f.Wrongs), mostWrongKept)] {
+		fmt.Fprintf(w, "  in %s (%s): %s\n", render.Name(a.Room), a.Topic, render.Line(a.Why))
+		if a.KeptIn != "" {
+			fmt.Fprintf(w, "      kept in %s\n", render.Line(a.KeptIn))
+		}
+	}
 }
 
 func (f *Figures) printSlowest(w io.Writer) {
