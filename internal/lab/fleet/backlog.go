@@ -18,6 +18,14 @@ type backlog struct {
 func (b backlog) earliest(pos history.Pos) history.Pos { return pos - min(pos, b.Records) }
 func (b backlog) latest(pos history.Pos) history.Pos   { return pos + b.Runs }
 
+// pastGaps is the least position of a record in an answer that names so many gaps before its range. One that names none has all the runs.
+func (b backlog) pastGaps(pos, gaps history.Pos) history.Pos {
+	if gaps == 0 {
+		return pos
+	}
+	return min(pos, b.earliest(pos)+gaps)
+}
+
 // backlogs returns those of the replicas that have one.
 func (t *truth) backlogs() map[string]backlog {
 	backlogs, last := map[string]backlog{}, map[string]*run{}
@@ -33,13 +41,21 @@ func (t *truth) backlogs() map[string]backlog {
 
 // withGaps counts in the gaps that a report names: a run whose records are all saved leaves one until its close is.
 func withGaps(backlogs map[string]backlog, missing []report.Missing) map[string]backlog {
-	all, gaps := map[string]backlog{}, map[string]history.Pos{}
+	all := map[string]backlog{}
 	maps.Copy(all, backlogs)
+	for replica, gaps := range gapsIn(missing) {
+		all[replica] = backlog{all[replica].Records, max(all[replica].Runs, gaps)}
+	}
+	return all
+}
+
+// gapsIn counts each replica's missing ranges of one position, which is what a run's unknown end takes.
+func gapsIn(missing []report.Missing) map[string]history.Pos {
+	gaps := map[string]history.Pos{}
 	for _, m := range missing {
 		if m.To != nil && *m.To == m.From {
 			gaps[m.Replica]++
-			all[m.Replica] = backlog{all[m.Replica].Records, max(all[m.Replica].Runs, gaps[m.Replica])}
 		}
 	}
-	return all
+	return gaps
 }

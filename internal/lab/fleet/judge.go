@@ -96,6 +96,9 @@ func (j judge) covers(q question, answer *report.Report) error {
 		if bounded && !holdsTheBound && slices.ContainsFunc(j.Runs, held) {
 			had.End = atCut // under --until, a silent log that has all the cut's events ends at its last saved record
 		}
+		if !holdsTheBound && answer.Narrowed != nil {
+			had.End = q.Backlogs[replica].pastGaps(had.End, gapsIn(answer.Narrowed.Missing)[replica])
+		}
 		reaches := func(log report.Log) bool { return log.Replica == replica && log.To >= had.End }
 		if !slices.ContainsFunc(answer.Logs, reaches) {
 			return fmt.Errorf("it agrees without comparing %s up to position %d", replica, had.End)
