@@ -74,3 +74,35 @@ func TestAReplicaThatIsLoadingBringsNoOldSplitBack(t *testing.T) {
 		Equal(t, fmt.Sprint("swept, ", with), gist(ask(t, loading{src, "heir"}, q)), want)
 	}
 }
+
+// The room is older than capture. A resync has ended b's drift, and the replicas now write that key with no two level.
+// Only a start that has the key's last sound event may be a copy of the drifted state.
+func TestASnapshotFromBeforeADriftCannotKeepIt(t *testing.T) {
+	for lateCopy, want := range map[bool]string{false: "healed", true: "healing unknown"} {
+		p, a, b := newPlay()
+		c := p.cast("c")
+		run(2, "k+1", a, b, c)
+		beginCapture(a, b, c)
+		for _, opener := range []*actor{c, b, a} {
+			opener.log("restore", "hash")
+		}
+		run(2, "k+1", a, b, c)
+		b.secretly("k+100")
+		run(1, "k+1", a, b, c)
+		drifted := b.frozen()
+		a.log("check", "hash")
+		c.loadsByHash(*a, len(a.records))
+		b.loadsByHash(*a, len(a.records))
+		run(2, "n+1", a, b, c)
+		if lateCopy {
+			d := p.cast("d")
+			d.state, d.cut, d.heads = drifted.state, drifted.cut, drifted.heads
+			d.secretly("j+1")
+			d.log("restore", "hash")
+		}
+		for i, writer := range []*actor{a, b, c} {
+			writer.makeAs("by-"+writer.name, "k+%d", i+1)
+		}
+		p.want(t, "drift on b [k] between [3 4] "+want)
+	}
+}
