@@ -18,6 +18,8 @@ import (
 //   - By descent. It is placed, and either never had the damage, or was rid of it at a true match on all the split's keys.
 //   - By its state. Wherever it came from, it ends equal to all the others in use, as far as this split goes.
 //   - By a peer. It isn't placed, but its whole state ends equal to that of one which has a proof, and not the same fault from elsewhere.
+//
+// A split with no wrong side has also healed if all that are in use descend from one side, and restores have replaced the other.
 
 // MayLiveOn reports whether a split whose damage is no longer seen lacks the proof that it is gone.
 func (h *Healer) MayLiveOn(found *finding.Finding) bool {
@@ -38,6 +40,9 @@ func (h *Healer) MayLiveOn(found *finding.Finding) bool {
 		} else {
 			doubted = append(doubted, e)
 		}
+	}
+	if len(doubted) > 0 && h.allTookOneSide(found) { // what differs in its keys now came later
+		return false
 	}
 	return slices.ContainsFunc(doubted, func(e *facts.End) bool {
 		if h.placed(e, found) {
@@ -128,6 +133,17 @@ func (h *Healer) hasLostASide(found *finding.Finding, s finding.Sighting) bool {
 		return replaced && !h.InSight(s.Incident, side)
 	}
 	return s.Faulty == judge.Neither && (isLost(0) || isLost(1)) && h.allPlaced(found)
+}
+
+// allTookOneSide reports whether each of a split's sightings has lost a side, and each lineage in use descends from a side of one.
+func (h *Healer) allTookOneSide(found *finding.Finding) bool {
+	keepsBoth := func(s finding.Sighting) bool { return !h.hasLostASide(found, s) }
+	hasNoSide := func(e *facts.End) bool {
+		return !slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool {
+			return e.Life.Through(e.Pos, s.At[0]) || e.Life.Through(e.Pos, s.At[1])
+		})
+	}
+	return !slices.ContainsFunc(found.Sightings, keepsBoth) && !slices.ContainsFunc(h.StatesInUse(), hasNoSide)
 }
 
 // mayLiveOnInItsLike reports whether the same fault lasts on another lineage, and one in use has a snapshot with no `from` that fits this one too.

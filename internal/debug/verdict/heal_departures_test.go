@@ -106,3 +106,43 @@ func TestASnapshotFromBeforeADriftCannotKeepIt(t *testing.T) {
 		p.want(t, "drift on b [k] between [3 4] "+want)
 	}
 }
+
+// A resync has ended a split with no wrong side. Today's fault is on the same key, and is the one that lasts.
+func TestALaterFaultOnItsKeyBringsNoOldSplitBack(t *testing.T) {
+	for _, resynced := range []bool{true, false} {
+		for old, split := range map[string]func(a, b, c *actor){
+			"order ben:1 with cho:1 [k]": func(a, b, c *actor) {
+				x, y := a.makeAs("ben", "k=1"), b.makeAs("cho", "k=2")
+				a.apply(y)
+				b.apply(x)
+				c.apply(x, y)
+			},
+			"content ben:1 [k]": func(a, b, c *actor) {
+				x := a.makeAs("ben", "k=1")
+				c.apply(x)
+				x.payload = "k=2"
+				b.apply(x)
+			},
+		} {
+			p, a, b := newPlay()
+			c := p.cast("c")
+			resync := func(behind *actor) {
+				a.log("check", "state")
+				behind.loads(*a, len(a.records))
+				run(2, "n+1", a, b, c)
+			}
+			run(2, "n+1", a, b, c)
+			first := a.makeAs("ana", "j+1")
+			b.botch(first, "j+9")
+			c.apply(first)
+			resync(b)
+			split(a, b, c)
+			resync(map[bool]*actor{true: b, false: c}[resynced])
+			today := a.makeAs("dev", "k+10")
+			b.apply(today)
+			c.botch(today, "k+90")
+			run(1, "n+1", a, b, c)
+			p.want(t, "misapplied ana:1 on b [j] healed; lasting "+map[bool]string{true: "misapplied dev:1 on c [k]", false: old}[resynced])
+		}
+	}
+}
