@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"encoding/json"
 	"strings"
 	"sync"
 	"testing"
@@ -292,5 +293,20 @@ func TestTwoDriftsOfOneKeyAreToldApartByTheirPlaces(t *testing.T) {
 	for pos, want := range map[history.Pos]*fault{3: &earlier, 5: s.Fault} {
 		s.culprit.Between = &[2]history.Pos{0, pos}
 		Equal(t, "the drift's place", s.episodeOf(s.culprit, second(30)).Fault.DriftedAfter, want.DriftedAfter)
+	}
+}
+
+func TestADriftThatIsKeptWithNoKeysIsKnownByItsPlace(t *testing.T) {
+	for body, want := range map[string]Grade{
+		`{"kind":"drift","replica":"b","pos":3}`:              Right,
+		`{"kind":"drift","replica":"b","pos":2}`:              Wrong,
+		`{"kind":"drift","replica":"a","pos":3}`:              Wrong,
+		`{"kind":"drift","replica":"b","pos":3,"keys":["j"]}`: Wrong,
+	} {
+		s := newScene(report.Misapplied)
+		s.Earlier = []*fault{{Kind: report.Drift, Planted: second(12), Replica: "b", Key: "k", DriftedAfter: 2}}
+		var f finding
+		Check(json.Unmarshal([]byte(body), &f))
+		Equal(t, body, f.grade(listed, post{at: second(30)}, sharedTruth{s.truth, new(sync.Mutex)}).Grade, want)
 	}
 }

@@ -46,7 +46,8 @@ func (t *truth) episodeOf(c *report.Culprit, at time.Time) *truth {
 	episodes := slices.DeleteFunc(t.episodes(), func(then *truth) bool { return then.Fault.Planted.After(at) })
 	alike := slices.DeleteFunc(slices.Clone(episodes), func(then *truth) bool {
 		f := then.Fault
-		return f.Kind != c.Kind || !f.hasEvents(c) || !f.mayBlame(c.Replica) || c.Kind == report.Drift && !slices.Contains(c.Keys, f.Key)
+		hasOtherKeys := len(c.Keys) > 0 && !slices.Contains(c.Keys, f.Key) // an incident that outlasts its records has none
+		return f.Kind != c.Kind || !f.hasEvents(c) || !f.mayBlame(c.Replica) || c.Kind == report.Drift && hasOtherKeys
 	})
 	// Only their places tell two drifts of one key apart.
 	if i := slices.IndexFunc(alike, func(then *truth) bool { return then.Fault.hasPositions(c, nil) }); i >= 0 {
