@@ -112,7 +112,6 @@ The machine was very busy, so times say little.
 
 None of these was traced.
 
-- **Seven answers were graded wrong in [one long day](the-long-day.md#after-the-later-fixes).** Six were an `agree` under `--until` that left a replica's last records out.
 - Records stayed 2.6 to 3 retentions on completely full disks of 32 MB, and repair there fetched hundreds of MB that it seems to have discarded. An emptied node among full peers wasn't ready in 120 s.
 - An index's table was empty after one imitated power cut of 61, and the node rebuilt its index. The tester's copy may not have been synced.
 - By reading, the inflow that `status` and `admin set --retention` go by counts fresh blocks, which [can be far larger](bugs/a-lost-short-record-takes-later-ones.md) than merged ones.

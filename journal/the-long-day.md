@@ -98,7 +98,21 @@ The same command with seeds 8401 to 8403, in turn on 32 cores. The host took up 
 | The sweeper's longest lag, s | 186, 109, 91 | 93, 55, 84 |
 | The nodes' µs a record | 19.7, 13.7, 12.9 | 14.3, 12.9, 12.7 |
 
-So the fixes cost no speed that these runs can show. The wrong answers are all of seed 8402, and none is traced. Their reports weren't kept.
+So the fixes cost no speed that these runs can show. The wrong answers are all of seed 8402, and their reports weren't kept.
 
 - Six were questions with `--until`, up to a healthy room's close. The one that was printed "agrees without comparing replica-a up to position 153912", in room `4.1`. No run of 24e25f30 had that, so **it may be a regression**. In an old room such a question also has `--since`, which 9cdff295 and 86d893a5 made faster.
 - One `--live` page in room `86.1` named an `order` split, not proved to last, where the fault was of another kind. So [the cause that was mended](bugs/a-loading-replica-revives-an-old-split.md) is not the only one. 24e25f30 named a `content` split likewise, after an incident.
+
+## Tracing those seven
+
+The day now keeps each wrong answer with its truth and export. Small days on six cores were then changed so that the rare conditions are common. Each kind came back with the same words, but the first answers are gone, so no cause is proved to be theirs.
+
+| The change to a small day | What it showed |
+| --- | --- |
+| Only more lost servers, and more questions up to a close | Nothing in 72 such questions. It takes a lost run with unsaved records, then an incident, then an idle spell. |
+| Each old room loses such a run before the day, unsealed | The six: [the judge counted positions that the nodes never had](bugs/days-judge-counts-a-lost-runs-positions.md). The answers were right. |
+| Healthy old rooms are asked with `--live`, and any old split that isn't proved healed counts | [An old drift that never healed](bugs/early-snapshot-keeps-an-old-drift-from-healing.md), 11 times in one room |
+| The same with a deploy every 40 s, and most faults in old rooms | The seventh, as a `content` split: [a later fault on its key revives it](bugs/later-fault-on-its-key-revives-an-old-split.md). |
+| A retention of 100 s | Four listings that the judge took for false drifts. They were real ones, kept past their records and so with no keys. |
+
+**Wrong guesses.** That the six were a regression of the faster `--since`. That the seventh needed expiry, or a lost server.

@@ -14,4 +14,6 @@ The day now also keeps each wrong answer unasked, with its question, truth and e
 
 **Test.** `TestAnAgreementPastALostRunIsHeldToThePositionsThatTheNodesCount`. Its two right answers failed without the fix, and five forged ones still fail with it.
 
+**Another mistake of that judge.** An incident that is kept past its records has no keys. The judge then held an old room's drift to the room's last fault, and called it false. It now finds such a drift by its replica and place: `TestADriftThatIsKeptWithNoKeysIsKnownByItsPlace`.
+
 **Cost.** None to the product.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -145,4 +146,21 @@ func TestALaterFaultOnItsKeyBringsNoOldSplitBack(t *testing.T) {
 			p.want(t, "misapplied ana:1 on b [j] healed; lasting "+map[bool]string{true: "misapplied dev:1 on c [k]", false: old}[resynced])
 		}
 	}
+}
+
+// A running replica whose log begins after --until was no more than loading by then.
+func TestAReplicaThatJoinsAfterTheRangeBringsNoOldSplitBack(t *testing.T) {
+	p, a, b := newPlay()
+	run(2, "n+1", a, b)
+	x, y := a.makeAs("ben", "k=1"), b.makeAs("cho", "k=2")
+	a.apply(y)
+	b.apply(x)
+	a.log("check", "state")
+	b.loads(*a, len(a.records))
+	run(2, "n+1", a, b)
+	q := verdict.Query{Reducer: p.reducer(), Until: verdict.Bound{Replica: "a", Pos: history.Pos(len(a.records))}}
+	run(2, "n+1", a, b)
+	a.log("check", "state")
+	p.cast("heir").loads(*a, len(a.records))
+	Equal(t, "the answer", gist(ask(t, loading{p.capture(), "heir"}, q)), "order ben:1 with cho:1 [k] healed")
 }
