@@ -190,7 +190,9 @@ func (ledger) Apply(e reducer.Event, keys []history.Change) error {
 	if held, isThere := new(big.Rat).SetString(string(keys[0].Before)); isThere {
 		sum.Add(sum, held)
 	}
-	keys[0].After = []byte(sum.FloatString(3))
+	if keys[0].After = []byte(sum.FloatString(8)); !e.Exact { // as the answer of a command is
+		keys[0].After = Must(canon.Usual.Append(nil, keys[0].After))
+	}
 	return nil
 }
 
@@ -239,4 +241,97 @@ func TestRebuildStillLeavesOutADriftOfShortNumbersWhereDecimalsBecomeExact(t *te
 	c := captureOf(t, `{"room":"r","replica":"a","restore":{"cut":{},"state":{"k":1.5}}}`+"\n")
 	c.run(`{"room":"r","replica":"a","check":{"cut":{},"state":{"k":2.5}}}`+"\n", 0, "saved", "record", "--exact-decimals")
 	c.ask(ledger{}, 0, `{"k":1.5}`, "rebuild", "r", "a")
+}
+
+// sums is one replica's log of adding some amounts to a balance, in an order of their indexes. It gets its last sum wrong by miss.
+func sums(replica, balance string, amounts []string, order []int, miss string) string {
+	number := func(text string) *big.Rat {
+		n, _ := new(big.Rat).SetString(text)
+		return n
+	}
+	lines, sum := fmt.Sprintf(`{"room":"r","replica":%q,"restore":{"cut":{},"state":{"k":%s}}}`+"\n", replica, balance), number(balance)
+	for i, n := range order {
+		before := sum.FloatString(8)
+		if sum.Add(sum, number(amounts[n])); i == len(order)-1 {
+			sum.Add(sum, number(miss))
+		}
+		lines += fmt.Sprintf(`{"room":"r","replica":%q,"id":"o%d:1","payload":%s,"before":{"k":%s},"after":{"k":%s}}`+"\n", replica, n, amounts[n], before, sum.FloatString(8))
+	}
+	return lines
+}
+
+func TestARoundedInputConvictsNobodyThoughItIsShortOrSpent(t *testing.T) {
+	for balance, amounts := range map[string][]string{
+		"78892301.60820516": {"0.77288737", "0.43116883"}, // one sum is stored with 14 digits
+		"89372017.05961678": {"-89372000", "0.31162153"},
+	} {
+		room := func(miss string) string {
+			return sums("a", balance, amounts, []int{0, 1}, "0") + sums("b", balance, amounts, []int{1, 0}, miss)
+		}
+		healthy := captureOf(t, room("0"))
+		healthy.ask(ledger{}, 3, "last digits", "bisect", "r")
+		healthy.ask(ledger{}, 3, "refused", "compare", "r")
+		healthy.ask(ledger{}, 3, "last digits", "rebuild", "r", "b")
+		captureOf(t, room("0.001")).ask(ledger{}, 1, "differs", "compare", "r")
+	}
+}
+
+func TestRebuildChangesNoLastDigitThatMayBeOneDouble(t *testing.T) {
+	c := captureOf(t, sums("a", "89372017.05961678", []string{"0.31162153", "0.54285014"}, []int{0, 1}, "0"))
+	c.ask(ledger{}, 3, "last digits", "rebuild", "r", "a")
+}
+
+func TestRoundingMakesNoAdditionsFailToCommute(t *testing.T) {
+	const refusal = "differ only if long numbers are rounded"
+	balance, amounts := "81887905.84593338", []string{"0.00059763", "0.21251697", "0.38517365", "0.92598666"}
+	rollout := captureOf(t, sums("a", balance, amounts, []int{0, 1, 2, 3}, "0"))
+	rollout.run(sums("b", balance, amounts, []int{0, 3, 2, 1}, "0"), 0, "saved", "record", "--exact-decimals")
+	rollout.ask(ledger{}, 3, refusal, "bisect", "r")
+
+	balance, amounts = "69791048.52320703", []string{"0.47843467", "0.87797822", "0.96502383", "0.75905688"}
+	oneBehind := captureOf(t, sums("a", balance, amounts, []int{2, 3, 1}, "0")+sums("b", balance, amounts, []int{0, 1, 2, 3}, "0"))
+	oneBehind.ask(ledger{}, 3, refusal, "bisect", "r")
+}
+
+// doubles adds its payload to the key k, and prints 17 digits.
+type doubles struct{}
+
+func (doubles) Name() string { return "doubles" }
+
+func (doubles) Apply(e reducer.Event, keys []history.Change) error {
+	held, _ := strconv.ParseFloat(string(keys[0].Before), 64)
+	amount, err := strconv.ParseFloat(string(e.Payload), 64)
+	keys[0].After = fmt.Appendf(nil, "%.17g", held+amount)
+	return err
+}
+
+func TestDoublesThatDoNotCommuteAreStillNamed(t *testing.T) {
+	captureOf(t, `{"room":"r","replica":"a","restore":{"cut":{},"state":{"k":0.1}}}
+{"room":"r","replica":"a","id":"x:1","payload":0.2,"before":{"k":0.1},"after":{"k":0.30000000000000004}}
+{"room":"r","replica":"a","id":"y:1","payload":0.6,"before":{"k":0.30000000000000004},"after":{"k":0.9}}
+{"room":"r","replica":"b","restore":{"cut":{},"state":{"k":0.1}}}
+{"room":"r","replica":"b","id":"y:1","payload":0.6,"before":{"k":0.1},"after":{"k":0.7}}
+{"room":"r","replica":"b","id":"x:1","payload":0.2,"before":{"k":0.7},"after":{"k":0.8999999999999999}}
+`).ask(doubles{}, 1, "don't commute", "bisect", "r")
+}
+
+func TestADecimalsLastZeroConvictsNobody(t *testing.T) {
+	labelling := reducer.Func("labelling", func(event reducer.Event, state reducer.State) error {
+		state.Set("label", fmt.Appendf(nil, `"over %s"`, state.Get("limit")))
+		return nil
+	})
+	room := func(limit, label string) (lines string) {
+		for _, replica := range []string{"a", "b"} {
+			lines += fmt.Sprintf(`{"room":"r","replica":%q,"restore":{"cut":{},"state":{"limit":%s}}}`+"\n"+
+				`{"room":"r","replica":%[1]q,"id":"u:1","payload":1,"before":{"label":null,"limit":%[2]s},"after":{"label":%[3]q,"limit":%[2]s}}`+"\n", replica, limit, label)
+		}
+		return lines
+	}
+	for _, flags := range [][]string{nil, {"--exact-decimals"}} {
+		c := captureOf(t, room("19.90", "over 19.90"), flags...)
+		c.ask(labelling, 3, "refused", "compare", "r")
+		c.ask(labelling, 3, "unknown", "rebuild", "r", "a")
+		captureOf(t, room("19.95", "over 19.95"), flags...).ask(labelling, 0, "reproduced", "compare", "r")
+		captureOf(t, room("19", "under"), flags...).ask(labelling, 1, "differs", "compare", "r")
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
@@ -44,6 +46,36 @@ func (g *Gate) numbersAreTwo(found *finding.Finding) (*ruling.Doubt, error) {
 		return nil, nil
 	}
 	return ruling.Undecided("the records differ only in numbers that may be one double, printed in two ways: use one printer, or record with exact decimals if these aren't doubles"), nil
+}
+
+// ordersDifferUnrounded is the premise of an order split among long numbers. Each step of a replay is rounded as its record was,
+// so two additions of exact decimals may seem not to commute. Doubles that really don't still differ with no rounding.
+func (g *Gate) ordersDifferUnrounded(found *finding.Finding) (*ruling.Doubt, error) {
+	if found.Kind != judge.Order {
+		return nil, nil
+	}
+	rounds, long := false, slices.ContainsFunc(found.From, func(given judge.Given) bool { return replay.MayBeRounded(given.Value) })
+	for _, at := range slices.Concat(found.At[:], found.WithAt[:]) {
+		e, err := g.Retained(at)
+		if e == nil || e.Whole() {
+			return nil, err
+		}
+		rounds = rounds || !e.HasExactDecimals()
+		long = long || slices.ContainsFunc(e.Changes, func(c history.Change) bool { return replay.MayBeRounded(c.After) })
+	}
+	if !rounds || !long {
+		return nil, nil
+	}
+	claim := finding.Repeatable(found.Split)
+	claim.ID, claim.With, claim.Replayed = found.ID, found.With, found.Replayed
+	checker, err := proof.NewChecker(g.Extent.Room, g.Replayer.Unrounded(), claim)
+	if err != nil {
+		return nil, err
+	}
+	if commute, err := checker.Commute(); !commute || err != nil {
+		return nil, err
+	}
+	return ruling.Undecided("the two orders of events %s and %s differ only if long numbers are rounded as they were recorded: record with exact decimals on every replica if these aren't doubles", found.ID, found.With), nil
 }
 
 // valuesApart pairs the values by which two records show a split. It returns none if their keys differ.

@@ -3,6 +3,7 @@ package proof
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -93,6 +94,18 @@ func (k *Checker) order() ([]Value, error) {
 		return nil, err
 	}
 	return k.contrast(from, ends[0], ends[1], "the two events commute")
+}
+
+// Commute reports whether an order split's two events surely leave one state in either order.
+func (k *Checker) Commute() (bool, error) {
+	_, ends, err := k.bothOrders()
+	if errors.Is(err, ErrUnproved) {
+		return false, nil
+	}
+	alike := func(x, y replay.Value) bool {
+		return x.Status == replay.Sure && y.Status == replay.Sure && bytes.Equal(x.Seen, y.Seen)
+	}
+	return err == nil && maps.EqualFunc(ends[0], ends[1], alike), err
 }
 
 // bothOrders replays the two events in each side's order.

@@ -203,6 +203,8 @@ func (k *keyed) outcomeOf(e *timeline.Entry) (result replay.Result, err error) {
 		if barely, err = k.replayer.MissesOnlyNumbers(e, result); barely {
 			err = cmp.Or(err, replay.ErrLastDigits)
 		}
+	} else if err == nil && foundAsRecorded && result.Status == replay.Sure && replay.MayDifferInPrint(result.Record, result.After) {
+		err = replay.ErrLastDigits
 	}
 	if errors.Is(err, replay.ErrLacksKey) || errors.Is(err, replay.ErrLastDigits) {
 		err = fmt.Errorf("%w: %w", ErrUnknown, err)

@@ -2,11 +2,8 @@ package replay
 
 import (
 	"bytes"
-	"math"
 	"math/rand/v2"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -64,21 +61,10 @@ func shufflesFor(e *timeline.Entry, gave []history.Change) int {
 	switch {
 	case !slices.EqualFunc(gave, e.Changes, func(x, y history.Change) bool { return bytes.Equal(x.Before, y.Before) }):
 		return 0
-	case slices.EqualFunc(gave, e.Changes, func(x, y history.Change) bool { return equalButForRounding(x.After, y.After) }):
+	case slices.EqualFunc(gave, e.Changes, func(x, y history.Change) bool { return equalButForNumbers(x.After, y.After, isNear) }):
 		return shufflesForRounding
 	}
 	return shufflesToConvict
-}
-
-var numeral = regexp.MustCompile(`-?\d+(\.\d+)?([eE][-+]?\d+)?`)
-
-func equalButForRounding(x, y []byte) bool {
-	near := func(a, b []byte) bool {
-		m, _ := strconv.ParseFloat(string(a), 64)
-		n, _ := strconv.ParseFloat(string(b), 64)
-		return m == n || math.Abs(m-n) <= 1e-9+1e-13*math.Abs(m)
-	}
-	return bytes.Equal(numeral.ReplaceAll(x, nil), numeral.ReplaceAll(y, nil)) && slices.EqualFunc(numeral.FindAll(x, -1), numeral.FindAll(y, -1), near)
 }
 
 // allOrders is how many there are of six fields.

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +67,7 @@ type memory struct {
 
 	repetitions repetitions
 
+	keepsDigits      bool // see Unrounded
 	skipsIdleRepeats bool
 	skippedARepeat   atomic.Bool
 	stoodIn          atomic.Bool
@@ -86,6 +86,11 @@ func New(r reducer.Reducer) *Replayer { return &Replayer{memory: &memory{reducer
 // A verdict can't: had the repeat changed what no hash covers, a later event would be blamed.
 func ForReading(r reducer.Reducer) *Replayer {
 	return &Replayer{memory: &memory{reducer: r, skipsIdleRepeats: true}}
+}
+
+// Unrounded returns a replayer of the same reducer that keeps all the digits of a keyed outcome, whatever its record's run did.
+func (r *Replayer) Unrounded() *Replayer {
+	return &Replayer{memory: &memory{reducer: r.reducer, keepsDigits: true}}
 }
 
 // SkippedARepeat reports whether a replayer for reading has taken a repeat as ignored.
@@ -142,42 +147,6 @@ func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
 		return Unknown, nil, err
 	}
 	return result.onItsKeys(), result.After, nil
-}
-
-// ErrLastDigits says why a replay that MissesOnlyNumbers decides nothing.
-var ErrLastDigits = errors.New("the reducer differs from the record only in the last digits of numbers that may have been rounded; record with exact decimals if they aren't doubles")
-
-// quoted finds the names and texts in JSON.
-var quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
-
-// MissesOnlyNumbers is MissesOnlyLastDigits for a wrong result that has each of its record's names and texts, with their digits.
-func (r *Replayer) MissesOnlyNumbers(e *timeline.Entry, result Result) (bool, error) {
-	for i, after := range result.After {
-		recorded := e.Change(result.Record.Changes[i].Key)
-		if recorded != nil && !slices.EqualFunc(quoted.FindAll(after.Seen, -1), quoted.FindAll(recorded.After, -1), bytes.Equal) {
-			return false, nil
-		}
-	}
-	return r.MissesOnlyLastDigits(e)
-}
-
-// MissesOnlyLastDigits reports whether a replay gives a record's outcome but for errors that a printer, or the rounding of its inputs, may explain.
-func (r *Replayer) MissesOnlyLastDigits(e *timeline.Entry) (bool, error) {
-	const longDecimal = len("12345678901234.5")
-	mayBeRounded := func(value []byte) bool {
-		return slices.ContainsFunc(numeral.FindAll(value, -1), func(n []byte) bool { return len(n) >= longDecimal && bytes.Contains(n, []byte(".")) })
-	}
-	hasLongInput := mayBeRounded(e.Payload) || slices.ContainsFunc(e.Changes, func(c history.Change) bool { return mayBeRounded(c.Before) })
-	if e.HasExactDecimals() || !hasLongInput && !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return longNumber.Match(c.After) }) {
-		return false, nil
-	}
-	verdict, after, err := r.Check(e)
-	if verdict == Wrong && MayDifferInPrint(e, after) {
-		return true, err
-	}
-	return hasLongInput && verdict == Wrong && slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool {
-		return v.Status != Rejected && equalButForRounding(v.Seen, c.After)
-	}), err
 }
 
 // Verify is Check without the values. It replays a record that reproduces only once.
@@ -314,10 +283,9 @@ func (r *Replayer) runKeyed(result Result) (Result, error) {
 		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
 			continue
 		}
-		if after[i].Seen, err = canonical(e.ID, formOf(e), keys[i].After); err != nil {
+		if after[i].Seen, err = r.canonicalAfter(e, keys, i); err != nil {
 			return result, err
 		}
-		after[i].Seen = asStored(e, keys, after[i].Seen, e.Changes[i].After)
 	}
 	if isGuess := said.beyond || said.deferred; said.threw { // no replica goes on from a state with an event that it has put off
 		if counts, err := r.throwCounts(e, before, after, isGuess); !counts {
@@ -337,6 +305,18 @@ func (r *Replayer) runKeyed(result Result) (Result, error) {
 	}
 	result.After = after
 	return result, nil
+}
+
+// canonicalAfter returns the canonical form of what a reducer has left in an event's i-th key.
+func (r *Replayer) canonicalAfter(e *timeline.Entry, keys []history.Change, i int) ([]byte, error) {
+	if r.keepsDigits {
+		return canonical(e.ID, canon.Exact, keys[i].After)
+	}
+	value, err := canonical(e.ID, formOf(e), keys[i].After)
+	if err != nil {
+		return nil, err
+	}
+	return asStored(e, keys, value, e.Changes[i].After), nil
 }
 
 // asStored returns a replay's canonical value as the event's run would have stored it, given the replay's keys and what that run did store.
@@ -389,7 +369,7 @@ type reach struct {
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
 	r.calls.Add(1)
 	event := eventOf(e)
-	event.Repeated = r.repeats
+	event.Repeated, event.Exact = r.repeats, event.Exact || r.keepsDigits
 	r.noteBuild(event.Build)
 	if reach != nil {
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"regexp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -44,8 +45,19 @@ func (r *Replayer) runInAnySpelling(asked Result) (Result, error) {
 			plain, err = asked.failed(Unsure), nil
 		}
 	}
-	if isCommand := plain.said.ordered; err != nil || isOwn && plain.onItsKeys() == Right || !isOwn && isCommand {
+	if err != nil || isOwn && plain.onItsKeys() == Right {
 		return plain, err
+	}
+	// No record keeps a fraction's last zeros, which a decimal type does.
+	withZeros := func(key string, value []byte) []byte { return padFractions(withFloats(key, value)) }
+	if isOwn || record.HasExactDecimals() {
+		if padded, wasRun, failure := r.runSpelt(asked, padFractions(written.Payload), withZeros); wasRun && failure == nil && departsFrom(padded, plain) {
+			asked.FitsAnotherSpelling = isOwn && padded.onItsKeys() == Right
+			return asked.failed(Unsure), nil
+		}
+	}
+	if isCommand := plain.said.ordered; !isOwn && isCommand {
+		return plain, nil
 	}
 	escape := func(_ string, value []byte) []byte { // as Go's encoding/json does by default
 		if !bytes.ContainsAny(value, "&<>\u2028\u2029") {
@@ -60,6 +72,21 @@ func (r *Replayer) runInAnySpelling(asked Result) (Result, error) {
 		return asked.failed(Unsure), nil
 	}
 	return plain, nil
+}
+
+var textOrFraction = regexp.MustCompile(quoted.String() + `|\.\d+`)
+
+// padFractions adds a zero to each fraction in a value.
+func padFractions(value []byte) []byte {
+	if !bytes.Contains(value, []byte(".")) {
+		return value
+	}
+	return textOrFraction.ReplaceAllFunc(value, func(found []byte) []byte {
+		if found[0] == '"' {
+			return found
+		}
+		return append(slices.Clip(found), '0')
+	})
 }
 
 func departsFrom(x, y Result) bool {
