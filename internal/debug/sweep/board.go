@@ -180,7 +180,7 @@ func (b *Board) survey(_ context.Context, from *wire.Session, request surveyRequ
 func (b *Board) current(part cluster.Partition, atWork map[cluster.Prefix]bool) (notices []notice) {
 	newest := map[string]time.Time{}
 	for of, n := range b.notices[part] {
-		if !n.value.bare && time.Since(n.at) > max(b.view.Map().Retention, reportTTL) { // no sweeper has seen its records expire
+		if !n.value.bare && time.Since(n.at) > reportTTL && n.at.Before(b.view.Map().RetainedSince(time.Now())) { // no sweeper has seen its records expire
 			b.notices[part][of] = heard[notice]{n.value.withoutContent(), n.at}
 		}
 		newest[of.room] = later(newest[of.room], n.at)

@@ -162,7 +162,7 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 	}
 	stored, now, _ := a.nodes.Expectations(ctx) // if too few nodes answer, the past is incomplete too
 	summary.Expectations = rulebook.InForce(stored, now)
-	past := summary.sortOutUnlisted(markKept(summary.Splits, kept), a.nodes.Map().Retention)
+	past := summary.sortOutUnlisted(markKept(summary.Splits, kept), a.nodes.Map())
 	markExpected(past, summary.Expectations)
 	all := append(summary.Splits, past...)
 	summary.Groups, summary.PastIncomplete, summary.erasures = groupsOf(all), !whole, erasures
@@ -177,18 +177,20 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 }
 
 // sortOutUnlisted takes the kept findings that no sweeper lists. Where none is at work, that says nothing of their records.
-func (summary Summary) sortOutUnlisted(unlisted []Finding, retention time.Duration) (shown []Finding) {
+func (summary Summary) sortOutUnlisted(unlisted []Finding, m *cluster.Map) (shown []Finding) {
 	for _, f := range unlisted {
-		age := time.Since(f.Found)
-		if age < retention && len(summary.sweepersOf(f.Room)) == 0 {
+		if f.isRetained(m) && len(summary.sweepersOf(f.Room)) == 0 {
 			f.Kept.Past, f.Kept.unfollowed = false, true
-		} else if age < min(time.Minute, retention/2) { // its sweeper's report may be on its way to the boards
+		} else if f.isRetained(m) && time.Since(f.Found) < min(time.Minute, m.Retention/2) { // its sweeper's report may be on its way to the boards
 			continue
 		}
 		shown = append(shown, f)
 	}
 	return shown
 }
+
+// isRetained reports whether the records that came as a split was found have yet to expire. A longer retention brings none back.
+func (f *Finding) isRetained(m *cluster.Map) bool { return f.Found.After(m.RetainedSince(time.Now())) }
 
 // markKept sets Kept in the listed findings that are kept, and returns the kept ones that are splits, and are not listed.
 func markKept(listed, kept []Finding) (past []Finding) {

@@ -59,8 +59,16 @@ func TestAKeptSplitThatWasCrowdedOutTakesItsHealing(t *testing.T) {
 
 func TestWithNoSweeperOnlyExpiryMakesAnIncidentPast(t *testing.T) {
 	for age, past := range map[time.Duration]bool{time.Second: false, 2 * time.Hour: true} {
-		shown := Summary{}.sortOutUnlisted(markKept(nil, []Finding{{Found: time.Now().Add(-age), Kept: new(Kept)}}), time.Hour)
+		shown := Summary{}.sortOutUnlisted(markKept(nil, []Finding{{Found: time.Now().Add(-age), Kept: new(Kept)}}), &cluster.Map{Retention: time.Hour})
 		Equal(t, "shown", len(shown), 1)
+		Equal(t, "past", shown[0].IsPast(), past)
+	}
+}
+
+func TestALongerRetentionRevivesNoExpiredIncident(t *testing.T) {
+	m := &cluster.Map{Retention: 24 * time.Hour, Lengthened: cluster.Lengthening{At: time.Now().Add(-time.Hour), From: time.Hour}}
+	for age, past := range map[time.Duration]bool{90 * time.Minute: false, 3 * time.Hour: true} {
+		shown := Summary{}.sortOutUnlisted(markKept(nil, []Finding{{Found: time.Now().Add(-age), Kept: new(Kept)}}), m)
 		Equal(t, "past", shown[0].IsPast(), past)
 	}
 }

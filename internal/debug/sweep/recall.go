@@ -32,7 +32,7 @@ func (a *Annals) Outlived(ctx context.Context, q ask.Question, v *render.Verdict
 		v.Notes = append(v.Notes, "The nodes may keep this incident, and can't be asked: "+err.Error())
 	}
 	// While its records are within retention, a reader needs to know what the refusal says is missing.
-	if kept != nil && isRefusedOtherwise && time.Since(kept.Found) < a.nodes.Map().Retention {
+	if kept != nil && isRefusedOtherwise && kept.isRetained(a.nodes.Map()) {
 		return nil
 	}
 	return kept
