@@ -128,4 +128,3 @@ None of these was traced.
 - An instance that holds a `Buffer` gets a healthy Node room refused if its reducer reads an optional field.
 - After 18 clean restarts of the registry's database beside an unsealed dead server, unrelated rooms were refused. Its lives are read with `LIMIT 16`.
 - A bad line while `record` stops in an outage leaves it needlessly silent. One refusal said `gap` though servers were only paused.
-- Beside an unrelated silent recorder, a refusal says that running replicas lack positions from their ends on, which misleads.

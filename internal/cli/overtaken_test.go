@@ -112,7 +112,7 @@ func TestAnExportKeepsWordOfARecorderThatIsUnheard(t *testing.T) {
 	s := &shell{t, filepath.Join(t.TempDir(), "room")}
 	Must(archive.Export(t.Context(), s.file, unheard{newCounters("a: x1-5 \n b: x1-20")}, archive.Request{Room: "r"}))
 	s.expect(`
-		bisect r => 3 a lacks positions from 6 on \(unflushed\)
+		bisect r => 3 a may lack positions from 6 on \(unflushed\)
 		bisect other => 2 no such room
 		export r => 0
 		bisect r => 3 may have gone on elsewhere`)

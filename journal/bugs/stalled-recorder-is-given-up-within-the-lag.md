@@ -1,4 +1,4 @@
-# A recorder that stalls is given up on within the lag (open)
+# A recorder that stalls is given up on within the lag
 
 **Found by** the independent check's `deploys`, on five shared cores of a saturated machine.
 
@@ -16,8 +16,12 @@
 
 `TestRecordersThatCloseBesideADeadNodeAnswerTheRoll` passes with no change, too.
 
-**Cause.** Running recorders stalled for some seconds. A roll call waits 10 s for one that says it is behind. But unless the node is saturated, it gives up on one that has held a token for 2 s and made no call (`liveness.rollCall.givesUpOn`). That rule is the only one that fits a connected recorder and a refusal in under 4 s. Why they stalled isn't known: all 24 shared one process, and no profile was taken.
+**Cause.** Running recorders stalled for some seconds. A roll call waits 10 s for one that says it is behind. But unless the node is saturated, it gave up on one that has held a token for 2 s and made no call (`liveness.rollCall.givesUpOn`). That rule is the only one that fits a connected recorder and a refusal in under 4 s. Why they stalled isn't known: all 24 shared one process, and no profile was taken.
 
-**Why it is open.** The nodes can't tell such a stall from a freeze or a cut. Waiting 10 s could give no false `agree`, but a freeze would cost each question that long at first, where `TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers` demands 3 s. A recorder could instead call with no echo while its pump is busy. That helps only if the pump alone stalled, which isn't shown. Neither was built.
+**Fix.** A vouch covers a recorder for 10 seconds, so a person's roll call now waits for a connected one until its last vouch is that old. A longer wait can give no false `agree`. One that has hung up, or has never vouched, gets no more time than before. Nor does any in a sweeper's call, which comes back to the room anyway, or while another recorder is long gone.
 
-**Test.** `TestOpenBugARecorderThatStallsForLessThanTheLagCostsNoAnswer`, expected to fail.
+A recorder could instead call with no echo while its pump is busy. That helps only if the pump alone stalled, which isn't shown.
+
+**Cost.** The nodes can't tell a stall from a freeze or a cut. So in the first 10 s of those, a question that the silence refuses now waits out those seconds, where it took 2 or 3. Later ones are refused at once, as before. `TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers` is unchanged, but its 3 s now hold only because its frozen recorder has never vouched.
+
+**Tests.** `TestARecorderThatStallsForLessThanTheLagCostsNoAnswer` failed before. `TestARecorderThatStallsIsWaitedForOnlyWhileItsVouchLasts` bounds the wait.

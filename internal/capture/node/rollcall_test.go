@@ -242,8 +242,7 @@ func TestAnExcuseDoesWithoutOneZoneOfThree(t *testing.T) {
 	}
 }
 
-func TestOpenBugARecorderThatStallsForLessThanTheLagCostsNoAnswer(t *testing.T) {
-	OpenBug(t, "stalled-recorder-is-given-up-within-the-lag")
+func TestARecorderThatStallsForLessThanTheLagCostsNoAnswer(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		home, stalled := r.recorder("home"), r.recorder("stalled")
 		addOne(Must(stalled.Log("other", "a")), 1, 1)
@@ -253,6 +252,24 @@ func TestOpenBugARecorderThatStallsForLessThanTheLagCostsNoAnswer(t *testing.T) 
 		r.cut("stalled", "*")
 		defer time.AfterFunc(5*time.Second, r.heal).Stop()
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}
+
+func TestARecorderThatStallsIsWaitedForOnlyWhileItsVouchLasts(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, stalled := r.recorder("home"), r.recorder("stalled")
+		addOne(Must(stalled.Log("other", "a")), 1, 1)
+		loadNew(home, "a", "b")
+		Check(home.Close(r.soon()))
+		r.flush(stalled)
+		r.cut("stalled", "*")
+		began := time.Now()
+		time.Sleep(6 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+		Equal(r.T, "on the fake clock, it came as the lag ran out", time.Since(began) < protocol.MaxLag+time.Second, true)
+		began = time.Now()
+		Equal(r.T, "the next answer", r.answer(r.reader), "refused unflushed")
+		Equal(r.T, "that took under 2 s", time.Since(began) < 2*time.Second, true)
 	})
 }
 

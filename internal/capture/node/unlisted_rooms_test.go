@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -51,7 +52,7 @@ func TestARefusalForAReplicaThatMayHaveJoinedNamesWhatIsKnownToBeMissing(t *test
 		"an origin has no log":         {true, []string{"a", "b", "c"}, "c:1"},
 		"the replicas may have moved":  {false, []string{"u"}, "a:2 b:2"},
 		"both":                         {false, []string{"a", "c"}, "a:3 b:3 c:1"},
-		"the origins are no replicas'": {true, []string{"u", "v"}, ""},
+		"the origins are no replicas'": {true, []string{"u", "v"}, ":1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, 3, func(r *rig) {
@@ -65,10 +66,42 @@ func TestARefusalForAReplicaThatMayHaveJoinedNamesWhatIsKnownToBeMissing(t *test
 	}
 }
 
-func TestOpenBugARefusalForAReplicaThatNothingNamesHasARange(t *testing.T) {
-	OpenBug(t, "refusal-for-an-unnamed-replica-has-no-range")
+func TestARefusalForAReplicaThatNothingNamesHasARange(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		_, missing := r.unlistedRefusal(true, "u")
 		Equal(r.T, "it has one", missing != "", true)
 	})
+}
+
+func TestARefusalForAStrangersSilenceSaysOnlyThatRecordsMayBeMissing(t *testing.T) {
+	for want, givesChecks := range map[string]bool{"2 ranges may be missing": false, "another replica may have joined": true} {
+		withCluster(t, 3, func(r *rig) {
+			answer, _ := r.unlistedRefusal(givesChecks, "u")
+			var printed strings.Builder
+			Check((&render.Verdict{Report: answer}).Text(&printed))
+			text := printed.String()
+			Equal(r.T, "it says so: "+text, strings.Contains(text, "no verdict: "+want), true)
+			Equal(r.T, "it says that a replica lacks some: "+text, strings.Contains(text, " lacks "), false)
+		})
+	}
+}
+
+func TestARoomThatIsBeingLoadedGetsTimeToListItsMembers(t *testing.T) {
+	for want, lists := range map[string]bool{"agree ": true, "refused unflushed": false} {
+		withCluster(t, 3, func(r *rig) {
+			r.freeze()
+			time.Sleep(20 * time.Second)
+			rec := r.recorder("home")
+			for _, replica := range []string{"a", "b"} {
+				log := Must(rec.Log("r", replica))
+				addOne(log, 1, 1)
+				Check(log.Watch(time.Hour, func(_ context.Context, report recorder.Report) { _ = report(1, counterAt(0, 1)) }))
+			}
+			r.flush(rec)
+			if lists {
+				defer time.AfterFunc(3*time.Second, func() { Must(rec.Log("r", "b", "a", "b")) }).Stop()
+			}
+			Equal(r.T, "the answer", r.answer(r.reader), want)
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // extent is one log as a bar. Its lengths are percentages.
@@ -29,6 +30,7 @@ func (v *Verdict) extents() (bars []extent, folded int) {
 	const scale, mostHoles = 90, 200
 	narrowed := cmp.Or(v.Narrowed, &report.Narrowing{Compared: v.Logs})
 	missing := slices.Concat(v.Missing, narrowed.Missing)
+	missing = slices.DeleteFunc(missing, func(m report.Missing) bool { return m.Replica == source.Unnamed }) // it has no bar
 	byReplica, compared, lacks := map[string]report.Log{}, map[string]report.Log{}, map[string][]report.Missing{}
 	for _, replica := range v.Replicas {
 		byReplica[replica] = report.Log{Replica: replica, From: 1}

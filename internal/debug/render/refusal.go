@@ -54,11 +54,13 @@ var reasons = map[source.Reason]struct{ means, settles string }{
 
 func refusal(report *report.Report) (headline string, lead []string) {
 	for _, m := range report.Missing {
-		lead = append(lead, fmt.Sprintf("%s (%s)", Lacks(m), cmp.Or(m.Reason, report.Reason)))
+		lead = append(lead, fmt.Sprintf("%s (%s)", refusedFor(report, m), cmp.Or(m.Reason, report.Reason)))
 	}
 	switch {
 	case len(lead) == 1:
-		headline, lead = Lacks(report.Missing[0]), nil
+		headline, lead = refusedFor(report, report.Missing[0]), nil
+	case len(lead) > 1 && report.MayLackNothing:
+		headline, lead = Count(len(lead), "range")+" may be missing", fold(lead, "more range")
 	case len(lead) > 1:
 		headline, lead = Count(len(lead), "range")+" are missing", fold(lead, "more range")
 	case report.Reason == source.Erased:
@@ -99,6 +101,17 @@ func repeatsRange(r *report.Report) bool {
 		lacks := source.Missing{Range: source.Range{Replica: m.Replica, From: m.From, To: *cmp.Or(m.To, new(history.Pos))}, Reason: m.Reason}
 		return lacks.String() == r.Detail
 	})
+}
+
+// refusedFor is Lacks for a range of a report, which may only be suspected.
+func refusedFor(r *report.Report, m report.Missing) string {
+	switch {
+	case m.Replica == source.Unnamed:
+		return "another replica may have joined, and lack " + span(m)
+	case r.MayLackNothing:
+		return "replica " + Name(m.Replica) + " may lack " + span(m)
+	}
+	return Lacks(m)
 }
 
 // Lacks names a missing range.

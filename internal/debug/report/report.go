@@ -61,6 +61,8 @@ type Report struct {
 	Reason  source.Reason `json:"reason,omitempty"`
 	Detail  string        `json:"detail,omitempty"` // the reason, as a sentence
 	Missing []Missing     `json:"missing,omitempty"`
+	// MayLackNothing says that those are only places at which a silent recorder may hold a run.
+	MayLackNothing bool `json:"-"`
 	// WaitsFor names the first few servers whose silence causes the refusal: by their recorders' names, or else by a log's host tag.
 	WaitsFor []string `json:"waits_for,omitempty"`
 	// Lead is the split of the newest whole range that has one. It is real, and not known to be the earliest.

@@ -39,6 +39,12 @@ func AwaitsMember(head source.Head, now time.Time) bool {
 	return ListsMember(head, func(member string) bool { return !settled[member] })
 }
 
+// IsBeingLoaded reports whether some logs are running, and none for longer than a loading takes.
+func IsBeingLoaded(head source.Head, now time.Time) bool {
+	running := slices.DeleteFunc(slices.Clone(head.Logs), func(l source.Log) bool { return !l.Running })
+	return len(running) > 0 && !slices.ContainsFunc(running, func(l source.Log) bool { return now.Sub(l.Opened) > scope.Grace })
+}
+
 // ListsMember reports whether a running replica lists a member of some sort.
 func ListsMember(head source.Head, is func(member string) bool) bool {
 	return slices.ContainsFunc(head.Logs, func(l source.Log) bool {

@@ -59,6 +59,7 @@ func Decide(about report.Report, claim Claim, doubt *Doubt) *report.Report {
 	r.Culprit, r.Lasting, r.Incident, r.Quick = claim.Culprit, claim.Lasting, claim.Incident, claim.Quick
 	r.Behind, r.Apart, r.Begins, r.LastChecks = claim.Behind, claim.Apart, claim.Begins, claim.LastChecks
 	r.Reason, r.Detail, r.Missing = doubt.Reason, doubt.Detail, report.ListMissing(doubt.Missing)
+	r.MayLackNothing = doubt.MayLackNothing
 	r.Lead, r.Suspect, r.WaitsFor = doubt.Lead, doubt.Suspect, source.SomeRecorders(doubt.Silent)
 	return r
 }

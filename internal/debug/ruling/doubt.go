@@ -20,6 +20,8 @@ type Doubt struct {
 	Lead    *report.Culprit // a split that is proved all the same
 	Suspect *report.Culprit // the split that there is if the doubt is unfounded
 	Silent  []string        // the recorders whose silence it comes of
+	// MayLackNothing says that only such a silence puts Missing in doubt. No record shows that anything lies there.
+	MayLackNothing bool
 
 	// The rest tells a driver what may settle it, or which narrower question to try.
 	Standing       *report.Culprit // a split that is real whatever is missing, though it may not be the earliest

@@ -143,13 +143,16 @@ func (r *Review) ofStrangers() Suspicions {
 	return nil
 }
 
-// placesOfStrangers is what an answer lacks that only ofStrangers has refused. No position is known of a replica that
-// nothing names. But an origin may name it, and a running replica that has yet to show itself may be with the same recorder.
+// placesOfStrangers is what an answer lacks that only ofStrangers has refused: the whole log of a replica that an origin
+// names, and the end of a running one that has yet to show itself. With neither, it is the whole log of one with no known name.
 func (r *Review) placesOfStrangers() []source.Missing {
 	all := r.AfterTheRunning().Unshown
 	strangers, _ := r.origins.StrangersSince(r.x.Room.AllHeard.Add(-scope.ClockSkew)) // the answer is refused either way
 	for _, name := range strangers {
 		all = append(all, Suspicion{Place: scope.UnflushedFrom(name, 1), Refusing: source.SomeSilent})
+	}
+	if len(all) == 0 {
+		return []source.Missing{scope.UnflushedFrom(source.Unnamed, 1)}
 	}
 	return all.Places(source.SomeSilent)
 }

@@ -107,7 +107,7 @@ func (r *Review) Weigh(all Suspicions, roll Roll) error {
 	if len(places) == 0 {
 		doubt.Unlisted, doubt.Missing = true, r.placesOfStrangers()
 	}
-	doubt.Silent = source.RecordersOf(roll.Silent)
+	doubt.Silent, doubt.MayLackNothing = source.RecordersOf(roll.Silent), true
 	doubt.Silence, doubt.Standing = silence, r.standingOver(all.without(r.precedesLoad).Places(silence))
 	for _, s := range all {
 		if s.Refusing <= silence && r.precedesLoad(s) {

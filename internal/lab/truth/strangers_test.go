@@ -115,7 +115,7 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *report.Report,
 		return &truth.Mistake{Class: "the culprit isn't the suspect", Miss: true}
 	case t.hintsAtARun(f, view, want), refused && t.arePauses(got.Missing) && !followCulprits(got.Missing, want):
 		return nil
-	case refused && namesOnlyNewcomers(got) && view.States == nil && f.listsNobody(view, want) && t.mixesOrigins(want.Replicas) &&
+	case refused && t.namesOnlyNewcomers(got, want.Replicas) && view.States == nil && f.listsNobody(view, want) && t.mixesOrigins(want.Replicas) &&
 		got.Unlisted && len(got.Others) > 0 && (want.Culprit == nil || got.Lead != nil):
 		return nil
 	case refused && (!agrees || !slices.ContainsFunc(maybe, closed) && !t.reloads() && !got.Unlisted):
@@ -126,10 +126,18 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *report.Report,
 	return nil
 }
 
-// namesOnlyNewcomers reports whether a refusal misses the whole logs of some replicas that have none, and nothing else.
-func namesOnlyNewcomers(r *report.Report) bool {
+// namesOnlyNewcomers reports whether a refusal misses the whole logs of some origins that have none, and nothing else.
+func (t *trial) namesOnlyNewcomers(r *report.Report, replicas []string) bool {
+	isNewcomer := map[string]bool{}
+	for _, replica := range replicas {
+		for _, record := range t.room.Log(replica) {
+			if record.Kind == history.Event {
+				isNewcomer[record.ID.Origin] = !slices.Contains(replicas, record.ID.Origin)
+			}
+		}
+	}
 	return len(r.Missing) > 0 && !slices.ContainsFunc(r.Missing, func(m report.Missing) bool {
-		return m.From != 1 || m.To != nil || slices.Contains(r.Replicas, m.Replica)
+		return m.From != 1 || m.To != nil || !isNewcomer[m.Replica]
 	})
 }
 

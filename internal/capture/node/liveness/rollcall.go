@@ -18,12 +18,13 @@ type rollCall struct {
 	partition cluster.Partition
 	began     moment
 	muteAfter time.Duration // a recorder that holds a token so long, and makes no call, is frozen or cut off
+	isUrgent  bool          // a person waits, who would be refused
 }
 
 // newRollCall needs r.mu. A sound recorder calls within four of its rounds, if only to say what it has
 // yet to save, and its rounds grow with the fleet. But on a saturated node its calls wait behind its packs.
-func (r *Roll) newRollCall(partition cluster.Partition, saturated bool) rollCall {
-	call := rollCall{partition: partition, began: r.now(), muteAfter: protocol.MaxLag}
+func (r *Roll) newRollCall(ctx context.Context, partition cluster.Partition, saturated bool) rollCall {
+	call := rollCall{partition: partition, began: r.now(), muteAfter: protocol.MaxLag, isUrgent: isUrgent(ctx)}
 	if !saturated {
 		call.muteAfter = min(2*time.Second+2*r.pace(), protocol.MaxLag)
 	}
@@ -35,6 +36,10 @@ func (c rollCall) answeredBy(s *session) bool { return s.proofFor(&c.partition).
 // putOffBy reports whether a session has said, since the call, that it waits for its input.
 func (c rollCall) putOffBy(s *session) bool { return s.vouched > c.began && s.waits }
 
+// bearsWith reports whether a session that makes no call may only have stalled, within the time that capture may lag.
+// A sweeper comes back to the room, so it need not wait for that.
+func (c rollCall) bearsWith(s *session, now moment) bool { return c.isUrgent && s.liveAt(now) }
+
 // givesUpOn reports whether a session that hasn't answered has had its time.
 func (c rollCall) givesUpOn(s *session, now moment) bool {
 	waited := now - c.began
@@ -43,7 +48,7 @@ func (c rollCall) givesUpOn(s *session, now moment) bool {
 		return true
 	case !s.connected() || c.putOffBy(s):
 		return now-s.last > protocol.MaxLag || s.killed(now) || waited >= pokeAbsent
-	case s.hasHeldToken(c.muteAfter, now): // it gets a moment, in case it has just been resumed
+	case s.hasHeldToken(c.muteAfter, now) && !c.bearsWith(s, now): // it gets a moment, in case it has just been resumed
 		return waited >= echoWithin
 	case now-max(s.proofFor(&c.partition).vouched, s.first) > stuckAfter: // it calls, but has long saved nothing here
 		return waited >= pokeAbsent
@@ -63,7 +68,7 @@ func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated 
 	r.lockForReader(ctx)
 	defer r.mu.Unlock()
 	r.excuseSucceeded(r.heirs()...)
-	call, roll := r.newRollCall(partition, saturated), map[protocol.Session]*session{}
+	call, roll := r.newRollCall(ctx, partition, saturated), map[protocol.Session]*session{}
 	isLost := false // then one that is overdue isn't worth a wait
 	for id, s := range r.sessions {
 		if s.enrolled {
