@@ -118,7 +118,6 @@ None of these was traced.
 - In a slow room with many moves, a listed split expired before it was kept as an incident.
 - After a seal, a drift with no `from` that `bisect` names as `lasting` was listed only as differing. Beside silent or sealed servers some skips were listed after 46 to 58 s, and a few never.
 - By reading, the stream checks a returning faulty replica's restore against its own closed log, so a busy room might stay "healed" for five minutes.
-- A cut-off `record` with nothing unsaved exits 0 with no warning, and is silent afterwards.
 - One `admin drain` took 107 s on busy cores, beside 16 refusals as `unflushed`. One `remove --lost` never took effect, and its output was lost.
 - After a restore of all nodes and then expiry, `cat` exits 0 on a continued log that the other readers refuse.
 - Healthy Redux rooms with one package of v0.6 and one of v0.7 were `undecided` in 4 of 24, and `compare` said `differs` in 3. The one that was read had an old record with an `undefined` field.
@@ -126,5 +125,4 @@ None of these was traced.
 - On a full disk, an undamaged node logged "short records can't be spelled out" for files just past their retention.
 - A newcomer that restarts prints `ready` while it still fills. `fetchMark` ignores `Settled`, which matters if moves ever overlap.
 - An instance that holds a `Buffer` gets a healthy Node room refused if its reducer reads an optional field.
-- After 18 clean restarts of the registry's database beside an unsealed dead server, unrelated rooms were refused. Its lives are read with `LIMIT 16`.
 - A bad line while `record` stops in an outage leaves it needlessly silent. One refusal said `gap` though servers were only paused.

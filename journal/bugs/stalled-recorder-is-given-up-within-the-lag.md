@@ -22,6 +22,8 @@
 
 A recorder could instead call with no echo while its pump is busy. That helps only if the pump alone stalled, which isn't shown.
 
+**What that uncovered.** `TestARepeatOnARecorderThatIsCutOffIsNoDrift` then failed, since its cut now lasts 10 s. A recorder that was back had saved all, but paused for up to 0.2 s more before it vouched again, and was refused at once as long silent. Any answer of that node now ends the pause. The test is unchanged.
+
 **Cost.** The nodes can't tell a stall from a freeze or a cut. So in the first 10 s of those, a question that the silence refuses now waits out those seconds, where it took 2 or 3. Later ones are refused at once, as before. `TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers` is unchanged, but its 3 s now hold only because its frozen recorder has never vouched.
 
 **Tests.** `TestARecorderThatStallsForLessThanTheLagCostsNoAnswer` failed before. `TestARecorderThatStallsIsWaitedForOnlyWhileItsVouchLasts` bounds the wait.

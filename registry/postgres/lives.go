@@ -33,7 +33,7 @@ CREATE UNLOGGED TABLE IF NOT EXISTS splitpoint_lives (
 		noted AS (INSERT INTO splitpoint_lives SELECT name, system_identifier FROM this ON CONFLICT DO NOTHING)
 		SELECT this.name, earlier.name FROM this LEFT JOIN splitpoint_lives AS earlier
 			ON starts_with(earlier.name, files) AND earlier.name <> this.name AND installation = system_identifier AND earlier.xmin = writer::xid
-		ORDER BY writer DESC LIMIT 16`
+		ORDER BY writer DESC LIMIT 1000` // with firstName, fewer than a node heeds
 )
 
 var errOtherLife = errors.New("the database has restarted during the call")

@@ -97,3 +97,14 @@ func TestACleanRestartContinuesALifeInWhichABackendCrashed(t *testing.T) {
 	server.Restart()
 	Equal(t, "whether it is continued", continues(metAnew(t, server), before), true)
 }
+
+func TestManyCleanRestartsContinueTheFirstLife(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	first := metAnew(t, server)
+	// These stand for the lives between, whose names differ only in their times.
+	Must(server.Open().ExecContext(t.Context(), "INSERT INTO splitpoint_lives SELECT name || n, installation FROM splitpoint_lives, generate_series(1, 200) AS n"))
+	server.Stop()
+	server.Restart()
+	Equal(t, "whether it is continued", continues(metAnew(t, server), first), true)
+}

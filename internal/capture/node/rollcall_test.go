@@ -14,6 +14,8 @@ import (
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -291,4 +293,24 @@ func TestRecordersThatCloseBesideADeadNodeAnswerTheRoll(t *testing.T) {
 			Equal(r.T, "the roll call", <-called, nil)
 		}
 	})
+}
+
+func TestARecorderThatEndsWhileCutOffSaysThatItStaysSilent(t *testing.T) {
+	for _, wasHeard := range []bool{true, false} {
+		withCluster(t, 3, func(r *rig) {
+			if !wasHeard {
+				r.cut("away", "*")
+			}
+			var warning error
+			config := Must(r.admin.Authority.Issue("away", cluster.RoleRecorder, r.admin.Map))
+			rec := Must(hook.Open(uplink.Cluster(config, r.dialer("away")), recorder.Options{Spool: r.TempDir(), OnWarning: func(err error) { warning = err }}))
+			r.unload("a", "b")
+			time.Sleep(time.Second)
+			r.cut("away", "*")
+			time.Sleep(time.Minute)
+			Check(rec.Close(r.soon()))
+			Equal(r.T, "it warns", errors.Is(warning, uplink.ErrLeftUnheard), wasHeard)
+			Equal(r.T, "a closed room is refused", r.answer(r.reader) == "refused unflushed", wasHeard)
+		})
+	}
 }

@@ -104,6 +104,20 @@ func (p *product) quietHost(name string) *recorder.Recorder {
 	return p.hostWith(recorder.Options{Name: name, Registry: p.table, OnWarning: func(error) {}})
 }
 
+func TestADeadServerBearsOnNoOtherRoomAfterManyCleanRestarts(t *testing.T) {
+	withProduct(t, func(p *product) {
+		home, away := p.quietHost("home"), p.quietHost("away")
+		p.closeRoom(home)
+		p.cutOnceSettled()
+		crash(away)
+		for range 100 {
+			p.table.Restart()
+		}
+		time.Sleep(30 * time.Second)
+		p.expectBare("afterwards", "agree")
+	})
+}
+
 func TestAGenerationThatIsContinuedNeedsNoSeal(t *testing.T) {
 	for hides, want := range map[bool]string{false: "agree", true: "refused"} {
 		withProduct(t, func(p *product) {

@@ -75,4 +75,4 @@ type RegistryAnswer struct {
 }
 
 // MaxContinued is how many of those a node heeds.
-const MaxContinued = 32
+const MaxContinued = 1024
