@@ -297,3 +297,13 @@ One room of the campaign, beyond those that CI runs, gets a needless refusal, as
 It was looser. It still caught the descriptors that had cost most, but passed a listing of every name for every instance, which that commit had brought in, and which the old test forbade. Nothing else bounded those.
 
 The test now counts both, and allows neither to grow within a record. It fails on 973fe1f0. It is looser than the first test in one way: a class is now read anew for each record, which is how a getter in a method's place is noted. The reader made that change too, so it has had no second reading.
+
+## `checkSilence` after 55497cc3
+
+A model that didn't write that change read it. One allowance changed: among silent strangers, a split in a room with no list of members may be refused for a newcomer.
+
+**It is stricter on what it was changed for, and was looser in one way.** The old check accepted that refusal only with no range, and the new one only with some. All its other conditions are as they were. But it took any name that the report didn't list as a replica, so a made-up one passed, where the old check rejected every name.
+
+It now demands that each is an origin of the room's events that has no log. With the product made to add a letter to those names, the check as it stood passed, and this one objects.
+
+Neither form reads the ranges of a refused agreement. `TestARefusalForAReplicaThatMayHaveJoinedNamesWhatIsKnownToBeMissing` pins those.
