@@ -166,6 +166,7 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 	}
 	if err = untilStopped(f.run); err == nil {
 		hook.NoteInputRead(f.rec)
+		hook.SetUnrepeatable(f.rec, false)
 	}
 	if f.parted.Load() {
 		var stop func()

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -14,8 +15,8 @@ import (
 	"example.com/splitpoint/recorder"
 )
 
-// isPartialAfterAHang kills a process that records a pipe, with a line unread, once it has hung for some time.
-func isPartialAfterAHang(t *testing.T, hang time.Duration) bool {
+// isPartialAfterAHang kills a process that records a pipe, with a line unread after some others, once it has hung for some time.
+func isPartialAfterAHang(t *testing.T, earlier string, hang time.Duration) bool {
 	const spoolIn = "FEED_TEST_SPOOL_IN"
 	if dir := os.Getenv(spoolIn); dir != "" {
 		w := Writer{Lines: os.Stdin, Replies: io.Discard, OnError: func(error) {}, OnWarning: func(error) {}, OnNote: func(string) {}}
@@ -26,7 +27,7 @@ func isPartialAfterAHang(t *testing.T, hang time.Duration) bool {
 	record.Env = append(os.Environ(), spoolIn+"="+dir)
 	lines := Must(record.StdinPipe())
 	Check(record.Start())
-	Must(io.WriteString(lines, likes(1, 5000))) // more than a pipe holds
+	Must(io.WriteString(lines, earlier+likes(1, 5000))) // more than a pipe holds
 	Check(record.Process.Signal(syscall.SIGSTOP))
 	go func() { _, _ = io.WriteString(lines, `{"room":"unread","replica":"a","members":["a"]}`+"\n") }() // the pipe may be full
 	time.Sleep(hang)
@@ -40,10 +41,14 @@ func isPartialAfterAHang(t *testing.T, hang time.Duration) bool {
 }
 
 func TestASpoolWhoseOwnerHungBeforeItWasKilledAnswersForNobody(t *testing.T) {
-	Equal(t, "whether it may lack a run", isPartialAfterAHang(t, 3*time.Second), true)
+	Equal(t, "whether it may lack a run", isPartialAfterAHang(t, "", 3*time.Second), true)
+}
+
+func TestASpoolWhoseWriterGivesNoPositionsAnswersForNobodyAfterAKill(t *testing.T) {
+	Equal(t, "whether it may lack a run", isPartialAfterAHang(t, fmt.Sprintf(restoreOfRoom, "r"), 0), true)
 }
 
 func TestOpenBugASpoolWhoseOwnerWasKilledOverAnUnreadLineAnswersForNobody(t *testing.T) {
 	OpenBug(t, "killed-record-is-excused-over-its-unread-pipe")
-	Equal(t, "whether it may lack a run", isPartialAfterAHang(t, 100*time.Millisecond), true)
+	Equal(t, "whether it may lack a run", isPartialAfterAHang(t, "", 100*time.Millisecond), true)
 }

@@ -18,6 +18,9 @@ import (
 	"example.com/splitpoint/recorder"
 )
 
+// restoreOfRoom is the format of a line with no position.
+const restoreOfRoom = `{"room":%q,"replica":"a","restore":{"cut":{},"state":{}}}` + "\n"
+
 // outOfReach is a node that answers nothing.
 type outOfReach struct{}
 
@@ -54,7 +57,6 @@ func TestASpoolThatLeftLinesInThePipeAnswersForNobody(t *testing.T) {
 }
 
 func TestARunThatBeginsWhileRecordStopsLeavesItsSpoolPartial(t *testing.T) {
-	const restore = `{"room":%q,"replica":"a","restore":{"cut":{},"state":{}}}` + "\n"
 	for lateRoom, isPartial := range map[string]bool{"open": false, "new": true} {
 		dir := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -65,11 +67,11 @@ func TestARunThatBeginsWhileRecordStopsLeavesItsSpoolPartial(t *testing.T) {
 				w := Writer{Lines: reading, Replies: io.Discard, OnError: func(error) {}, OnWarning: func(error) {}, OnNote: func(string) {}}
 				_ = Run(ctx, uplink.Single("cluster", outOfReach{}), recorder.Options{Spool: dir, WaitWhenFull: true}, w) // it is interrupted
 			})
-			Must(fmt.Fprintf(writing, restore, "open"))
+			Must(fmt.Fprintf(writing, restoreOfRoom, "open"))
 			synctest.Wait()
 			stop()
 			time.Sleep(savingGrace / 2)
-			Must(fmt.Fprintf(writing, restore+restore, "open", lateRoom))
+			Must(fmt.Fprintf(writing, restoreOfRoom+restoreOfRoom, "open", lateRoom))
 			running.Wait()
 			Check(writing.Close())
 		})

@@ -46,6 +46,15 @@ func (r *Recorder) SetLastRead(at time.Time) {
 	}
 }
 
+// SetUnrepeatable is spool.Spool's. It may be called while the recorder stops.
+func (r *Recorder) SetUnrepeatable(is bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.isReleased {
+		r.spool.SetUnrepeatable(is)
+	}
+}
+
 // HoldsUpInput reports whether some may, since a wait for room.
 func (r *Recorder) HoldsUpInput() bool { return r.spool.Behind() }
 

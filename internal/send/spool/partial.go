@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,20 +17,28 @@ const (
 )
 
 // MarkPartial says that the spool is such a one. It doesn't wait for the disk.
-func (s *Spool) MarkPartial() {
-	if !s.partial.Swap(true) {
-		s.segment.whole[partialAt] = 1
-	}
-}
+func (s *Spool) MarkPartial() { s.setForAKill(&s.partial, true) }
 
 // SetBehind says whether lines that the spool had no room for may be waiting, unread. If its owner is killed meanwhile, it is such a one.
-func (s *Spool) SetBehind(is bool) {
-	if s.behind.Swap(is) == is {
+func (s *Spool) SetBehind(is bool) { s.setForAKill(&s.behind, is) }
+
+// SetUnrepeatable says whether its owner reads a pipe whose writer can give no line again. What that holds at a kill
+// is lost for good, and nothing shows whether it held a whole run. So if the owner is killed meanwhile, it is such a one.
+func (s *Spool) SetUnrepeatable(is bool) { s.setForAKill(&s.unrepeatable, is) }
+
+// setForAKill changes one of the reasons for which an adopter takes the spool for partial.
+func (s *Spool) setForAKill(reason *atomic.Bool, is bool) {
+	if reason.Load() == is {
 		return
 	}
-	if s.segment.whole[partialAt] = 0; is || s.partial.Load() {
-		s.segment.whole[partialAt] = 1
+	s.marking.Lock()
+	defer s.marking.Unlock()
+	reason.Store(is)
+	var mark byte
+	if s.partial.Load() || s.behind.Load() || s.unrepeatable.Load() {
+		mark = 1
 	}
+	s.segment.whole[partialAt] = mark
 }
 
 // LongestStall is how long before its death an owner may last have read its input. The system gives that death in whole seconds.

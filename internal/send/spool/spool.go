@@ -119,11 +119,14 @@ type Spool struct {
 	// Limits on the pages of entries: in all, in memory as a rule, and in memory at most.
 	limit, usual, most int
 	// damaged says that an orphan has entries that no Leftover shows.
-	damaged  bool
-	partial  atomic.Bool // see MarkPartial
-	behind   atomic.Bool // see SetBehind
-	trouble  atomic.Pointer[error]
-	unsynced atomic.Pointer[error] // see keepSynced
+	damaged bool
+	partial atomic.Bool // see MarkPartial
+	behind  atomic.Bool // see SetBehind
+
+	unrepeatable atomic.Bool // see SetUnrepeatable
+	marking      sync.Mutex  // for changes of those three
+	trouble      atomic.Pointer[error]
+	unsynced     atomic.Pointer[error] // see keepSynced
 
 	mu         sync.Mutex // never held across a call to the disk, and taken after a queue's
 	free       [2]pageSet // the second is for twins
