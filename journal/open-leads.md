@@ -121,7 +121,7 @@ None of these was traced.
 - One `admin drain` took 107 s on busy cores, beside 16 refusals as `unflushed`. One `remove --lost` never took effect, and its output was lost.
 - After a restore of all nodes and then expiry, `cat` exits 0 on a continued log that the other readers refuse.
 - Healthy Redux rooms with one package of v0.6 and one of v0.7 were `undecided` in 4 of 24, and `compare` said `differs` in 3. The one that was read had an old record with an `undefined` field.
-- `rebuild` lost an `undefined` field that only the fixed build makes. By reading, it drops the history of a Yjs document with `gc: false`.
+- `rebuild` lost an `undefined` field that only the fixed build makes.
 - On a full disk, an undamaged node logged "short records can't be spelled out" for files just past their retention.
 - A newcomer that restarts prints `ready` while it still fills. `fetchMark` ignores `Settled`, which matters if moves ever overlap.
 - An instance that holds a `Buffer` gets a healthy Node room refused if its reducer reads an optional field.

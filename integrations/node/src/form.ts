@@ -8,7 +8,7 @@
 //   ~3k1p0z        Such a field held an object that inherits nothing.
 //   #3k1p0z        A field with such a name has held a Date in some value of this log, which the event needn't list. A lone # is any field.
 //   %3k1p0z        The same for the event's payload.
-//   &1x9k2f        An object with such names has been an instance in some value of this log. A lone & is any value.
+//   &1x9k2f        An object with such names has been an instance in some value of this log, or in the payload. A lone & is any value.
 //   &@3k1p0z       Such a field has held one that was recorded as a text, a number or a list.
 //   ^3k1p0z        Such an instance has had a getter, or a field that its JSON lacks, with such a name. A lone ^ is any name.
 //   *&1x9k2f       Such a value has been computed, as by a getter of its own. A lone * is any value.

@@ -6,10 +6,10 @@ import { computed, vote, type Poll } from "./polls.js";
 import { newRoom } from "./rig.js";
 
 /** Has a replica apply each vote with a build. */
-async function play(name: string, make: () => Poll, builds: (typeof vote)[]) {
+async function play(name: string, make: () => Poll, builds: (typeof vote)[], order?: { closes?: boolean }) {
   const [room, state] = [newRoom(name), { poll: make() }];
   const log = new Log(room.recorder, { room: name, replica: "x", state: () => state });
-  for (const [i, build] of builds.entries()) log.apply({ id: `u:${i + 1}`, payload: i === 0 ? "b" : "a" }, build);
+  for (const [i, build] of builds.entries()) log.apply({ id: `u:${i + 1}`, payload: order ?? (i === 0 ? "b" : "a") }, build);
   await room.recorder.close();
   assert.deepEqual(room.errors, []);
   return (command: string, ...args: string[]) => room.run(command, ...args, "--reducer-cmd", "node polls.js").status;
@@ -25,6 +25,17 @@ for (const [name, make] of Object.entries(computed)) {
 test("an event that was dropped isn't mended on the JSON of a value with a getter", async () => {
   const run = await play("dropped", () => ({ a: 2, b: 1, open: true, votes: [], get quorum() { return this.a + this.b >= 4; } }), [() => undefined]);
   assert.equal(run("rebuild", "x"), 3);
+});
+
+test("a fix that reads a getter of the payload confirms no record of a build that ignored it", async () => {
+  class Order {
+    kind = "close";
+    get closes(): boolean {
+      return this.kind === "close";
+    }
+  }
+  const run = await play("order", () => ({ a: 0, b: 0, open: true, votes: [] }), [(_, state) => void state.get("poll")], new Order());
+  assert.deepEqual([run("compare"), run("rebuild", "x")], [3, 3]);
 });
 
 test("an instance whose toJSON gives just its fields is still replayed", async () => {

@@ -44,8 +44,12 @@ export const computed: Record<string, () => Poll> = {
   "an instance that is recorded as a list": () => ({ ...blank(), quorum: false, votes: new Tally() as unknown as string[] }),
 };
 
-export const vote: Reducer<"a" | "b", Poll> = ({ payload }, state) => {
+export const vote: Reducer<"a" | "b" | { closes?: boolean }, Poll> = ({ payload }, state) => {
   const poll = state.get("poll") as Poll;
+  if (typeof payload === "object") {
+    if (payload.closes) poll.open = false;
+    return;
+  }
   poll[payload]++;
   poll.votes.push(payload);
   if (poll.quorum) poll.open = false;

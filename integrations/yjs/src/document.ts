@@ -43,8 +43,8 @@ export interface Document {
 
 /** What the reducer needs of a CRDT library. */
 export interface Library {
-  /** Opens what `Document.save` returned, or an empty document. The result never writes updates of its own. */
-  load(saved?: Uint8Array): Document;
+  /** Opens what `Document.save` returned, or an empty document. The result never writes updates of its own. It may be told the `build` that is replayed. */
+  load(saved?: Uint8Array, build?: string): Document;
 }
 
 /** Updates and saved documents travel as base64, because history lines are JSON. */

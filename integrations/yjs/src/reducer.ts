@@ -3,9 +3,10 @@ import { serveLines } from "splitpoint-node";
 import { fromText, toText, type Document, type Library } from "./document.js";
 
 /** What the debugger asks: one event with the whole state before it, or something of a document that it has had loaded. */
-export type Request =
+export type Request = { build?: string } & (
   | { payload: string; before: { "*"?: string | null; view?: null } }
-  | ({ handle: number } & ({ load: string | null } | { events: { payload: string }[] } | { save: true } | { drop: true }));
+  | ({ handle: number } & ({ load: string | null } | { events: { payload: string }[] } | { save: true } | { drop: true }))
+);
 
 export type Answer = { after: { "*"?: string; hash?: string; hashes?: string[]; own_hashes?: string[]; view?: unknown }; holds?: true } | { rejected: string };
 
@@ -20,12 +21,12 @@ export class Reducer {
 
   answer(request: Request): Answer {
     if ("before" in request) {
-      const document = this.#load(request.before["*"]);
+      const document = this.#load(request.before["*"], request.build);
       if ("view" in request.before) return { after: { view: document.view?.() }, holds: true };
       const answer = apply(document, [request]);
       return "after" in answer ? { after: { "*": toText(document.save()), hash: document.hash() }, holds: true } : answer;
     }
-    if ("load" in request) this.#held.set(request.handle, this.#load(request.load));
+    if ("load" in request) this.#held.set(request.handle, this.#load(request.load, request.build));
     const document = this.#held.get(request.handle);
     if (!document) throw new Error(`no document has the handle ${request.handle}`);
     if ("events" in request) return apply(document, request.events);
@@ -34,8 +35,8 @@ export class Reducer {
     return { after: {} };
   }
 
-  #load(saved: string | null | undefined): Document {
-    return this.#library.load(saved ? fromText(saved) : undefined);
+  #load(saved: string | null | undefined, build?: string): Document {
+    return this.#library.load(saved ? fromText(saved) : undefined, build);
   }
 
   /** Speaks the `--reducer-cmd` protocol until the input ends. */

@@ -7,6 +7,9 @@ import { viewOf } from "./yjs-view.js";
 
 const { version } = createRequire(import.meta.url)("yjs/package.json") as { version: string };
 
+/** Marks the build of a document with `gc: false`. Only a reducer command reads such a mark, and it is no part of the build's name. */
+const keepsDeleted = "(in order nogc)";
+
 export interface YjsOptions extends ReplicaOptions {
   /**
    * Says whether an update that came with no envelope, under this transaction origin, is from
@@ -40,7 +43,7 @@ interface DocumentOptions extends Pick<YjsOptions, "isClient"> {
 
 /** A `Y.Doc` as the recorder and the reducer see it. */
 class YjsDocument implements Document {
-  readonly build = `yjs-${version}`;
+  readonly build: string;
   readonly #doc: Y.Doc;
   readonly #options: DocumentOptions;
   /** The transactions of `apply`. */
@@ -63,6 +66,7 @@ class YjsDocument implements Document {
   #destroyed = false;
 
   constructor(doc: Y.Doc, options: DocumentOptions) {
+    this.build = doc.gc ? `yjs-${version}` : `yjs-${version} ${keepsDeleted}`;
     this.#doc = doc;
     this.#options = options;
     this.#hash = new YjsHash(doc);
@@ -248,8 +252,8 @@ export function recordUnder(origin: unknown, doc: Y.Doc, options: YjsOptions): R
 
 /** Yjs, for a `Reducer`. */
 export const yjs: Library = {
-  load(saved) {
-    const document = new YjsDocument(new Y.Doc(), { replaying: true });
+  load(saved, build = "") {
+    const document = new YjsDocument(new Y.Doc({ gc: !build.includes(keepsDeleted) }), { replaying: true });
     if (saved) document.apply(saved, () => undefined);
     return document;
   },

@@ -48,6 +48,23 @@ test("two writers that share a client id give their two events", async () => {
   assert.match(runWithReducer("diff", "shared", "a", "b", ...local("shared")).stdout, /map\.title.*"from b".*"from a"/);
 });
 
+test("a rebuilt document keeps deleted text only if the replica did", async () => {
+  for (const gc of [true, false]) {
+    const room = `gc-${String(gc)}`;
+    await verdictOn(room, (recorder) => {
+      const members = join(recorder, room, [1, 2], {}, [new Y.Doc({ gc }), new Y.Doc({ gc })]);
+      members[0]?.doc.getText("text").insert(0, "a first draft");
+      settle(members);
+      members[1]?.doc.getText("text").delete(1, 12);
+      settle(members);
+    });
+    const { stdout, stderr } = runWithReducer("rebuild", room, "a", ...local(room));
+    assert.ok(stdout, stderr);
+    const { restore } = JSON.parse(stdout) as { restore: { whole: { state: string } } };
+    assert.equal(Buffer.from(restore.whole.state, "base64").includes("first draft"), !gc);
+  }
+});
+
 test("the hashes of a page lead to its split, and those from before it to none", async () => {
   const pages: string[][] = [];
   await verdictOn("paged", (recorder) => {
