@@ -31,7 +31,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - A test's Go server once died while it was frozen, or just after, with nothing on its standard error. That didn't recur in 25 freezes, and the signal wasn't recorded.
 - A page whose hash wasn't found took up to 22 s while its two recorders failed in turn. By reading, the search and the room's own verdict each wait.
 - By reading: a skip is listed once its hole has lasted under a running writer, though an unheard run just before may have misapplied that event with no effect.
-- The simulator's seed 5156 fails in a third of its runs, on 98968dba too: `has another recorded hash than its replica had`. A fork has expired, so the log begins blind, which `cat` notes. The checker excuses other hashes only after unacknowledged records. In the two failures that were looked into, the floor was marked blind, and lay in a run that had opened on the forked log and went on from the chain that the log shows. So that run was probably blind from its opening, and `Rejoin` has no part in it.
 - One run in the middle of an upgrade gave four passing refusals as `chain`.
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
 - On a badly overloaded machine, one of six nodes that was killed for a second took 100 s to be ready.

@@ -1,12 +1,18 @@
 package node_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 
 	. "example.com/splitpoint/internal/base/expect"
 )
@@ -53,5 +59,43 @@ func TestAForkThatTheNodesCannotSaveIsStillReported(t *testing.T) {
 		reader := r.readerWithout("n2")
 		Equal(r.T, "the log", r.describe(reader, "r"), "x1-10 chain11-15 y16-20 closed")
 		r.takesUnder(time.Second, "the next question", func() { Must(reader.Head(r.soon(), "r")) })
+	})
+}
+
+// listPastAnExpiredStart has a third run go on from two writers' records, which then expire.
+// It reports whether `cat` gives the replica's last hash, and returns its listing.
+func (r *rig) listPastAnExpiredStart(secondLetter string) (isTheReplicas bool, _ *inspect.Listing) {
+	first, second := r.recorder("first"), r.recorder("second")
+	r.save(first, "r", 1, 4, "x")
+	r.save(second, "r", 5, 10, secondLetter)
+	r.save(first, "r", 5, 10, "x")
+	Check(errors.Join(first.Close(r.soon()), second.Close(r.soon())))
+	third := r.recorder("third")
+	r.save(third, "r", 11, 12, "x")
+	r.outlive()
+	r.save(third, "r", 13, 15, "x")
+	listing := Must(inspect.List(Must(inspect.Open(r.soon(), r.reader, "r")), "a", source.Bound{}, source.Bound{}))
+	Check(inspect.Walk(listing.Log(), 15, 15, func(_ *timeline.Entry, hash history.StateHash) error {
+		isTheReplicas = hash == history.KeyHash("k", []byte("15")).Sub(history.KeyHash("k", []byte("0")))
+		return nil
+	}))
+	return isTheReplicas, listing
+}
+
+func TestHashesPastAnExpiredForkAreSaidNotToBeTheReplicas(t *testing.T) {
+	for letter, isForked := range map[string]bool{"x": false, "y": true} {
+		withCluster(t, 3, func(r *rig) {
+			isTheReplicas, listing := r.listPastAnExpiredStart(letter)
+			isNoted := strings.Contains(strings.Join(listing.Notes, "\n"), "hashes other than the replica's")
+			Equal(r.T, "the hash is the replica's, or is noted", [2]bool{isTheReplicas, isNoted}, [2]bool{!isForked, isForked})
+		})
+	}
+}
+
+func TestOpenBugAForkWhoseSidesEndAlikeLeavesTheReplicasHashes(t *testing.T) {
+	OpenBug(t, "hashes-past-an-expired-fork-are-not-the-replicas")
+	withCluster(t, 3, func(r *rig) {
+		isTheReplicas, _ := r.listPastAnExpiredStart("y")
+		Equal(r.T, "the hash is the replica's", isTheReplicas, true)
 	})
 }
