@@ -19,6 +19,9 @@ var (
 	notInAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
+// archived is what tools/release.sh puts beside the program.
+var archived = []string{"README.md", "CHANGELOG.md", "LICENSE", "docs", "journal", "deploy"}
+
 // prose returns a page without its fenced blocks.
 func prose(path string) string { return fence.ReplaceAllString(string(Must(os.ReadFile(path))), "") }
 
@@ -40,6 +43,8 @@ func TestTheManualsLinksLeadToPagesAndHeadings(t *testing.T) {
 			}
 			if _, err := os.Stat(target); err != nil {
 				t.Errorf("%s links to %s, which doesn't exist", filepath.Base(page), l[1])
+			} else if top, _, _ := strings.Cut(Must(filepath.Rel(checkout, target)), "/"); !slices.Contains(archived, top) {
+				t.Errorf("%s links to %s, which a release's archive lacks", filepath.Base(page), l[1])
 			} else if anchor != "" && !slices.Contains(anchors(target), anchor) {
 				t.Errorf("%s links to %s#%s, which is no heading", filepath.Base(page), l[1], anchor)
 			}
