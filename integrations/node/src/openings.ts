@@ -35,8 +35,8 @@ export class Openings {
     this.#awaited.get(line)?.(opened ? undefined : why);
   }
 
-  /** Reports whether a log that begins now was opened. */
-  begin(name: string): boolean {
+  /** Reports whether a load that now begins or is given up was opened. */
+  take(name: string): boolean {
     return this.#opened.delete(name);
   }
 

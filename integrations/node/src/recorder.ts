@@ -229,6 +229,11 @@ export class Recorder implements Sink {
     }
   }
 
+  /** Undoes `open`, for a load that fails or is called off before its log is made. After that it does nothing, so it suits a `finally`. */
+  giveUp(room: string, replica: string): void {
+    if (this.#openings?.take(nameOf({ room, replica }))) this.write(JSON.stringify({ room, replica, open: false }), true);
+  }
+
   /** Says that `open` will be awaited for every log. Otherwise only the first such call shows it, and until then this server's silence bears on all rooms. */
   promiseToOpen(): void {
     this.#hasPromised = this.#openings !== undefined;
@@ -243,7 +248,7 @@ export class Recorder implements Sink {
   }
 
   enlist(log: OpenLog): void {
-    if (this.#openings?.begin(nameOf(log)) === false) {
+    if (this.#openings?.take(nameOf(log)) === false) {
       this.#hasPromised = false;
       this.report(new Error(`the log ${nameOf(log)} has begun without recorder.open, so answers may be wrong while this server is silent`));
     }

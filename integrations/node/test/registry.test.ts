@@ -39,6 +39,8 @@ test("a load waits for the registry or the nodes, and a silent server bears only
 
   database.signal("SIGSTOP");
   try {
+    await away.open("free", "a");
+    away.giveUp("free", "a"); // or its run would stay open before the next
     for (const replica of ["a", "b"]) {
       await home.open("free", replica); // by the nodes alone
       play(home, "free", replica).close();

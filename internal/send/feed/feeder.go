@@ -62,6 +62,7 @@ type fedLog struct {
 	doubtPassedOn bool          // a position came while it was in doubt, and the recorder decides whether that ends it
 	announced     bool          // it has a members line since the last line that ended all logs
 	awaited       bool          // it was opened by an "open" line
+	isAnswered    atomic.Bool   // and its writer has been told so
 	tags          history.Tags  // from its lines, for each run up to its end line
 	failed        bool          // the nodes have refused its run, and it waits for a restore
 }
