@@ -105,7 +105,9 @@ func (s *Spool) notePartial() error {
 }
 
 func markPartial(path string) error {
-	earlier := partialIn(filepath.Dir(path))
+	earlier := slices.DeleteFunc(partialIn(filepath.Dir(path)), func(note string) bool { // one that is unsent still needs it
+		return !isGone(withSuffix(note, suffix)) || !isGone(withSuffix(note, orphanSuffix))
+	})
 	for _, old := range earlier[:max(len(earlier)+1-mostPartial, 0)] {
 		_ = os.Remove(old) // a neighbour may have been quicker
 	}

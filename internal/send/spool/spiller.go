@@ -90,18 +90,28 @@ func diskFailure(err error) error { return fmt.Errorf("the spool's disk fails: %
 
 func (s *Spool) note(err error) { s.trouble.Store(new(diskFailure(err))) }
 
-// stop ends the goroutine, and brings the file up to date.
-func (sp *spiller) stop() error {
+// stop ends the goroutine.
+func (sp *spiller) stop() {
 	close(sp.stopping)
 	<-sp.stopped
-	for _, q := range sp.queues {
-		q.store(closedCell, 1+q.End())
+}
+
+// leave brings the file up to date after that, and reports whether it can do without the segment. A closed file
+// passes for whole unless the folder says that it is partial, so it is closed only if that is noted.
+func (sp *spiller) leave(isNoted bool) bool {
+	if sp.file != nil && sp.partial.Load() {
+		_ = sp.syncFolder() // only a power cut could then show the close without the note
+	}
+	if isNoted {
+		for _, q := range sp.queues {
+			q.store(closedCell, 1+q.End())
+		}
 	}
 	if sp.file == nil {
-		return sp.Trouble()
+		return false
 	}
 	_, err := sp.mirror()
-	return err
+	return err == nil && isNoted
 }
 
 // pass mirrors first, so that a head is in the file before pages that it has released are written over.

@@ -297,11 +297,14 @@ func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_
 func (s *Spool) Close() error {
 	var err error
 	needless := len(s.queues) == 0
-	mirrored := s.spiller != nil && s.spiller.stop() == nil // if the disk fails, the segment stays, and nothing is lost
+	if s.spiller != nil {
+		s.spiller.stop()
+	}
 	if s.scribe.finish(); s.file != nil {
 		err = s.notePartial()
 		needless = needless && err == nil
 	}
+	mirrored := s.spiller != nil && s.spiller.leave(err == nil) // if the disk fails, the segment stays, and nothing is lost
 	switch {
 	case needless && s.damaged:
 		err = os.Rename(s.path, withSuffix(s.path, damagedSuffix))
