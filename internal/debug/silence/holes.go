@@ -50,6 +50,24 @@ func (h Hole) lasted(forest *lineage.Forest, life *lineage.Life, from history.Po
 	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && h.lasted(forest, next, next.Base) })
 }
 
+// closedIn returns the logs with no writer that end without the event, in a life or in one that goes on from it.
+func (h Hole) closedIn(life *lineage.Life, from history.Pos) (closed []*timeline.Log) {
+	if life == nil {
+		return nil
+	}
+	if last, err := life.Last(); err == nil && last.Cut.Has(h.Event) {
+		return nil
+	} else if life.End == life.Log.End && life.Log.Unwritten() {
+		closed = append(closed, life.Log)
+	}
+	for _, next := range life.Copies {
+		if next.From.Pos >= from {
+			closed = append(closed, h.closedIn(next, next.Base)...)
+		}
+	}
+	return closed
+}
+
 // lastMomentOf returns the record until which a life is known to have held its last state: its own last, or a resync in the same run.
 func lastMomentOf(life *lineage.Life) history.Pos {
 	log, next := life.Log, life.End+1

@@ -83,19 +83,22 @@ func (r *Review) restoreBeforeHole(c *report.Culprit) history.Pos {
 	return life.Base
 }
 
-// closedInYoungHole returns a skip's log if it has no writer, and ends before the hole had lasted. Later records can't refuse a page.
-func (r *Review) closedInYoungHole(c *report.Culprit) *timeline.Log {
-	if c == nil || c.Kind != report.Skipped || c.Healed == report.Healed || r.x.IsPage {
+// closedInYoungHole returns the logs that have no writer, and end in a skip's hole before that had lasted: its replica's, or
+// one that went on from there. A later write may have hidden the hole meanwhile. Later records can't refuse a page.
+func (r *Review) closedInYoungHole(c *report.Culprit) (closed []*timeline.Log) {
+	if c == nil || c.Kind != report.Skipped || r.x.IsPage || !r.isYoungSkip(c) {
 		return nil
 	}
-	log, err := r.x.Room.Log(c.Replica)
-	if err != nil || !log.Unwritten() || !r.isYoungSkip(c) {
-		return nil
+	if hole, known := r.holeOf(c); known {
+		closed = hole.closedIn(r.x.Forest.At(hole.Shown), hole.Shown.Pos)
 	}
-	return log
+	if log := r.x.Room.Find(c.Replica); log != nil && log.Unwritten() && c.Healed != report.Healed && !slices.Contains(closed, log) {
+		closed = append(closed, log)
+	}
+	return closed
 }
 
-// ListedInYoungHole reports whether a split is such a skip, and a peer's list says that its replica ran on. It is then Traced.
+// ListedInYoungHole reports whether a split is such a skip, and a peer's list says that one of those replicas ran on. It is then Traced.
 func (r *Review) ListedInYoungHole(c *report.Culprit) bool {
-	return r.closedInYoungHole(c) != nil && r.roster.ListerOf(c.Replica) != nil
+	return slices.ContainsFunc(r.closedInYoungHole(c), func(l *timeline.Log) bool { return r.roster.ListerOf(l.Replica) != nil })
 }

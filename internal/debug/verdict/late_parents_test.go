@@ -372,3 +372,44 @@ func TestAPageListsAParentThatArrivesWhileItWaits(t *testing.T) {
 		}
 	})
 }
+
+// listedBy is a source in which one replica runs, and lists another that has closed.
+type listedBy struct {
+	withRoll
+	running, closed string
+}
+
+func (s listedBy) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.withRoll.Head(ctx, room)
+	head.Members = []string{s.running, s.closed}
+	for i := range head.Logs {
+		if l := &head.Logs[i]; l.Replica == s.running {
+			l.Tail, l.Running, l.Given, l.Members = source.Live, true, time.Now(), head.Members
+		}
+	}
+	return head, err
+}
+
+func (s listedBy) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	return s.Head(ctx, room)
+}
+
+func TestAMemberThatIsBetweenServersInAYoungHoleIsNotBlamed(t *testing.T) {
+	for name, payloads := range map[string][2]string{"overwritten": {"k<1", "k<2"}, "lasting": {"k+1", "j+1"}} {
+		for _, last := range []string{"b", "b2"} {
+			t.Run(name+" on "+last, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					p, a, b := newPlay()
+					run(5, "n+1", a, b)
+					b.apply(a.make("m+1"))
+					a.make("%s", payloads[0])
+					if b.apply(a.make("%s", payloads[1])); last != b.name {
+						p.cast(last).loads(*b, 7)["except"] = [][]string{{"a:2", "a:2"}}
+					}
+					src := listedBy{withRoll{p.capture(), nil}, "a", last}
+					Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), "unflushed")
+				})
+			})
+		}
+	}
+}
