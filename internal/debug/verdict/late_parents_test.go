@@ -400,11 +400,11 @@ func TestAMemberThatIsBetweenServersInAYoungHoleIsNotBlamed(t *testing.T) {
 			t.Run(name+" on "+last, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					p, a, b := newPlay()
+					b.log("restore", "state")
 					run(5, "n+1", a, b)
-					b.apply(a.make("m+1"))
 					a.make("%s", payloads[0])
 					if b.apply(a.make("%s", payloads[1])); last != b.name {
-						p.cast(last).loads(*b, 7)["except"] = [][]string{{"a:2", "a:2"}}
+						p.cast(last).loads(*b, 7)["except"] = [][]string{{"a:1", "a:1"}}
 					}
 					src := listedBy{withRoll{p.capture(), nil}, "a", last}
 					Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), "unflushed")
