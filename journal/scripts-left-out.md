@@ -14,10 +14,12 @@ Each demands what the product now refuses on purpose. The first four passed once
 | W39 | `--broken-cmd` | A fix now counts only against a fault that was reproduced. `TestTheFixOfTheFirstIncidentIsNotHeldToALaterDrift` has its case. |
 | A16 | Leave for an alert with no `room` | Its mock can't say when it started, so a cut-off sweeper posts `SplitpointAlertsMissing`. It passed with that alert left out, and `TestACutOffSweeperLeavesResolvedWhatAnotherHasResolved` has its case. |
 
-Three more end before their check, and so show nothing.
+Five more end before their check, and so show nothing.
 
 | Script | Why |
 | --- | --- |
 | Z4 | Its server now warns of [a gap](bugs/redux-null-member-beside-a-date-leaves-a-gap.md), and it reads that warning as JSON. |
 | Z8 | It first wants `agree` with every server stopped, and then [nobody can read the registry](bugs/unread-registry-is-taken-for-empty.md). |
 | Z9 | It wants a seal to succeed that [can't read the server's rows](bugs/rows-deleted-after-a-seal-let-a-held-room-agree.md). |
+| A32 | It turns bundles on, and those are gone. |
+| A34 | Its logs have no opening restore, so its skip is refused as `earlier`. It passed with those added. |

@@ -109,10 +109,17 @@ func (all *lists) of(l *timeline.Log, stop history.Pos) listing {
 	leftAfterRange := stop < l.End
 	// The others may have ended before they could hear of it.
 	joinedLast := lives[0].Size >= furthest && slices.Contains(l.Members, l.Replica)
-	if word == dropped && (leftAfterRange || joinedLast) {
+	if word == dropped && (leftAfterRange || joinedLast && !all.sawItLeave(l)) {
 		return listed
 	}
 	return word
+}
+
+// sawItLeave reports whether a log has no writer, and a running one has listed its replica and dropped it since it last opened.
+func (all *lists) sawItLeave(l *timeline.Log) bool {
+	return l.Unwritten() && slices.ContainsFunc(all.running, func(other *lineage.Life) bool {
+		return other.Log.Dropped[l.Replica].At.After(l.Opened)
+	})
 }
 
 // isOutlived reports whether a log has no writer, no running replica lists it, and two with lists have gone as far.

@@ -72,3 +72,28 @@ func TestAMemberIsAwaitedForAsLongAsALoadingTakes(t *testing.T) {
 	Equal(t, "at the end of the grace", roster.AwaitsMember(head, left.Add(scope.Grace)), true)
 	Equal(t, "after it", roster.AwaitsMember(head, left.Add(scope.Grace+1)), false)
 }
+
+// Once all has expired, a log that began with the room looks like one that joined with all its events.
+func TestALogThatAPeerHasDroppedIsNoLateJoiner(t *testing.T) {
+	opened := time.Unix(1000, 0)
+	for heardOfIt, want := range map[bool]roster.Standing{true: roster.Left, false: roster.Stays} {
+		src := new(memory.Source)
+		for _, replica := range []string{"a", "b"} {
+			line := fmt.Appendf(nil, `{"room":"r","replica":%q,"pos":1,%s}`, replica, withNone)
+			Check(src.Append("r", replica, Must(new(lines.Parser).Parse(line)).Record))
+		}
+		head := Must(src.Head(t.Context(), "r"))
+		head.Members = []string{"a", "b"}
+		peer, closed := &head.Logs[0], &head.Logs[1]
+		peer.Members, peer.Listed, peer.Tail, peer.Running = []string{"a"}, opened.Add(time.Second), source.Live, true
+		closed.Members, closed.Listed, closed.Opened, closed.Given, closed.Tail = []string{"a", "b"}, opened, opened, opened.Add(time.Minute), source.Closed
+		if heardOfIt {
+			peer.Dropped = map[string]source.Drop{"b": {After: 1, At: peer.Listed}}
+		}
+		room := timeline.At(t.Context(), src, "r", head)
+		x := &scope.Extent{Room: room, Forest: Must(lineage.Trace(room)), Logs: room.Logs}
+		x.Replicas, x.Departed = roster.Present(room)
+		r, b := roster.New(x), x.Forest.Of("b")[0]
+		Equal(t, "b's standing", r.Standing(Must(r.EndAt(b, b.End, true))), want)
+	}
+}
