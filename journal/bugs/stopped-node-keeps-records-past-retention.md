@@ -18,7 +18,7 @@ Status: fixed in part. A stop that its peers ran through now counts.
 
 **Fix.** The stop is settled before the store dates anything, and no note is kept. If the wall clock says more than that 16th, the node asks its peers for how long they haven't heard it, which `status` already tells. The stop counts for the least of their answers and the wall clock's. A peer that the last life had gone on without isn't asked. So the clock never gains on the true time unless both are wrong, and the rest of the store sees only what a pause gives it. The replay comes after the skip, so none of the three ways above is left.
 
-**Tests.** In `internal/capture/node`, `TestAStopCountsTowardsRetentionOnceThePeersHaveRunThroughIt` fails without it. Four more in `long_stop_test.go` want no record aged by a kill, a leap of the wall clock or a long silence.
+**Tests.** In `internal/capture/node`, `TestAStopCountsTowardsRetentionOnceThePeersHaveRunThroughIt` fails without it. It and three more in `long_stop_test.go` want no record aged by a kill, a leap of the wall clock or a long silence.
 
 **Cost.** After such a stop, the start waits for a silent peer for up to a second. Nothing is stored or sent anew.
 
