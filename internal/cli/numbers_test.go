@@ -293,6 +293,16 @@ func TestRoundingMakesNoAdditionsFailToCommute(t *testing.T) {
 	oneBehind.ask(ledger{}, 3, refusal, "bisect", "r")
 }
 
+func TestDiffShowsNoDifferenceThatRoundingMayHaveMade(t *testing.T) {
+	balance, amounts := "78674968.26243021", []string{"0.56448163", "0.05433722", "0.34751218", "0.68622132"}
+	room := func(start string) string {
+		return sums("x", balance, amounts, []int{0, 1, 2}, "0") + sums("y", start, amounts, []int{3, 0, 1}, "0")
+	}
+	captureOf(t, room(balance)).ask(ledger{}, 3, "only in last digits", "diff", "r", "x", "y")
+	captureOf(t, room(balance), "--exact-decimals").ask(ledger{}, 0, "no key differs", "diff", "r", "x", "y")
+	captureOf(t, room("5")).ask(ledger{}, 1, "k", "diff", "r", "x", "y")
+}
+
 // doubles adds its payload to the key k, and prints 17 digits.
 type doubles struct{}
 

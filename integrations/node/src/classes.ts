@@ -21,11 +21,15 @@ const objectSpy = new Proxy({}, {
 });
 passForPlain(objectSpy);
 
-/** An instance's JSON may be a list, a text or a number. This notes a look for a member that none of those has. */
+/**
+ * An instance's JSON may be a list, a text or a number. This notes a look for a member that none of those has, or that a class may
+ * have with another meaning, as a decimal's `sub`. A record's marks cover conversions, and a list whose methods are its own.
+ */
 const spyOn = (prototype: object): object => new Proxy(Object.create(prototype) as object, {
   get(plain, name, self): unknown {
     const found: unknown = Reflect.get(plain, name, self);
-    return typeof name === "string" && !(name in plain) && Number.isNaN(Number(name)) ? note(name, found) : found;
+    const isPlain = Array.isArray(prototype) ? name in plain : name === "toString" || name === "valueOf";
+    return typeof name === "string" && !isPlain && Number.isNaN(Number(name)) ? note(name, found) : found;
   },
 });
 

@@ -69,6 +69,16 @@ class Day {
   }
 }
 
+class Amount {
+  constructor(readonly n: number) {}
+  sub(n: number): Amount {
+    return new Amount(this.n - n);
+  }
+  toJSON(): string {
+    return String(this.n);
+  }
+}
+
 const oddities: [string, string | undefined, unknown, number][] = [
   ["no payload", undefined, 0, 0],
   ["a Date beside a text", "pin the newest", [{ at: new Date(1).toJSON() }, { at: new Date(2) }], 3],
@@ -78,6 +88,7 @@ const oddities: [string, string | undefined, unknown, number][] = [
   ["a row that is held twice in a clone", "vote in a clone", Array<object>(2).fill({ votes: 0 }), 0],
   ["a library's date", "ask for the weekday", { due: new Day() }, 3],
   ["a kind of Date", "ask for the weekday", { due: Object.assign(new (class extends Date {})(0), { weekday: 6 }) }, 3],
+  ["a method that a text has too", "subtract", new Amount(100), 3],
   ["a frozen value", "add to a number", Object.freeze({ n: 1 }), 0],
   ["a list with a named field", "ask for a lock", Object.assign([1], { locked: true }), 3],
 ];

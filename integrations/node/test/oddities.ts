@@ -20,6 +20,7 @@ export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) =
     "ask for a lock": () => (value as { locked?: true }).locked ?? false,
     "ask for the weekday": () => (value as { due: { weekday?: number } }).due.weekday === 6,
     "call a method": () => (value as { toFixed(): string }).toFixed(),
+    subtract: () => (value as { sub(n: number): unknown }).sub(5),
     "edit the project": () => (value as { project: { edits: number } }).project.edits++,
     "vote in a clone": () => structuredClone(value as { votes: number }[]).map((row, i) => (i === 0 && row.votes++, row)),
     "vote by identity": () => (value as Poll).rows.map((row, _, rows) => (row === rows[0] ? { votes: row.votes + 1 } : row)),

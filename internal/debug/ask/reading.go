@@ -65,10 +65,15 @@ func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.
 	ctx = source.ForQuestion(ctx, a.Waiting)
 	if span, speaksForOne := cut.span(); speaksForOne {
 		err = inspect.ReadCovered(ctx, a.Source, span, func(room *timeline.Room, covered *verdict.Coverage) error {
-			if err := readIn(room); err != nil || !span.AtItsEnd && len(found) > 0 { // a difference stands, whatever is missing
+			if err := readIn(room); err != nil {
 				return err
+			} else if span.AtItsEnd || len(found) == 0 {
+				return covered.Require()
+			} else if late := covered.MayHaveLateParents(); len(late) > 0 { // a difference stands, whatever else is missing
+				found = nil
+				return inspect.Lacking(late)
 			}
-			return covered.Require()
+			return nil
 		})
 	} else {
 		err = inspect.Read(ctx, a.Source, cut.Room, func(_ *scope.View, room *timeline.Room) error { return readIn(room) })

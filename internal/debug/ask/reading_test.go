@@ -1,15 +1,20 @@
 package ask
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/script"
 	"example.com/splitpoint/reducer"
 )
 
@@ -43,5 +48,42 @@ func TestALaterHashTellsWhetherARepeatWasApplied(t *testing.T) {
 			t.Fatal(err)
 		}
 		Equal(t, "the state", string(values[0].Value), want)
+	}
+}
+
+// listing is a source in which replica a runs, and lists some members.
+type listing struct {
+	source.Source
+	members []string
+}
+
+func (listing) CallRoll(context.Context, string) error { return nil }
+
+func (s listing) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.Source.Head(ctx, room)
+	head.Members = s.members
+	for i := range head.Logs {
+		if l := &head.Logs[i]; l.Replica == "a" {
+			l.Tail, l.Running, l.Given, l.Members = source.Live, true, time.Now(), s.members
+		}
+	}
+	return head, err
+}
+
+func (s listing) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	return s.Head(ctx, room)
+}
+
+func TestNoDifferenceRestsOnAYoungHoleOfAMemberThatIsBetweenServers(t *testing.T) {
+	for want, members := range map[int][]string{0: {"a", "b"}, 1: {"a"}} {
+		synctest.Test(t, func(t *testing.T) {
+			room := script.NewRoom("a: p:1 x+1, p:2 k+1, p:3 y+1\nb: p:1 x+1, p:3 y+1")
+			asker := &Asker{Source: listing{room.Source(), members}, Reducer: script.Calculator}
+			found, _, err := ReadAt(t.Context(), asker, Cut{Room: "r", Replicas: []string{"a", "b"}}, func(at []*inspect.Point) ([]inspect.Difference, error) {
+				return inspect.Diff(at[0], at[1], inspect.StateQuery{})
+			})
+			Equal(t, fmt.Sprint("the differences, with the members ", members, " and the error ", err), len(found), want)
+			Equal(t, fmt.Sprint("it is refused: ", err), inspect.IsRefusal(err), want == 0)
+		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -103,6 +105,8 @@ func recallIn(forest *lineage.Forest) replay.Recall {
 	}
 }
 
+var errRounded = errors.New("differs only in last digits, which a replay on rounded numbers may have made; record with exact decimals if they aren't doubles")
+
 // Diff returns the keys that differ between two points, in order. Where the
 // logs can't supply every key, it returns the differences that are certain, and an error.
 func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
@@ -114,6 +118,13 @@ func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
 	if err == nil {
 		found, err = doubtStarts(a, b, found)
 	}
+	found = slices.DeleteFunc(found, func(d Difference) bool {
+		isDoubtful := replay.MayDifferByRounding([2][]byte{d.Values[0], d.Values[1]}, x.Keys[d.Key], y.Keys[d.Key])
+		if isDoubtful && err == nil {
+			err = fmt.Errorf("the key %q %w", d.Key, errRounded)
+		}
+		return isDoubtful
+	})
 	for i, d := range found {
 		if found[i].Contents = d.Values; d.Key == history.WholeKey && a.whole != nil && b.whole != nil {
 			if x, y := a.view(), b.view(); len(x) > 0 && len(y) > 0 {

@@ -16,6 +16,7 @@ type Projection struct {
 	Keys map[string]*Projected
 
 	lookout *lookout // nil unless the state is to be shown as a fact
+	isShown bool     // so its keys note what rounding may have taken
 }
 
 // Projected is one key of a Projection.
@@ -23,6 +24,7 @@ type Projected struct {
 	Value
 	recorded []byte // after the last entry fed
 	drifted  bool
+	rounded  rounding // of the inputs of all the replays that led to it
 }
 
 // Project starts a projection.
@@ -72,6 +74,7 @@ func (p *Projection) Keep(e *timeline.Entry) error {
 	if err != nil {
 		return err
 	}
+	rounded := p.roundingOf(e, before)
 	for i := range e.Changes {
 		value := Value{Seen: e.Changes[i].After}
 		if after != nil {
@@ -82,8 +85,25 @@ func (p *Projection) Keep(e *timeline.Entry) error {
 		} else if value.Status != Sure || !bytes.Equal(value.Seen, e.Changes[i].After) {
 			p.depart(e, i, value)
 		}
+		if key := p.Keys[e.Changes[i].Key]; key != nil {
+			key.rounded = rounded
+		}
 	}
 	return nil
+}
+
+// roundingOf returns what may have been taken from the inputs of an event's replay, if it has had one.
+func (p *Projection) roundingOf(e *timeline.Entry, before []Value) (rounded rounding) {
+	if !p.isShown || before == nil || e.Whole() || e.HasExactDecimals() {
+		return rounded
+	}
+	rounded.note(e.Payload)
+	for i, value := range before {
+		if rounded.note(value.Seen); p.Keys[e.Changes[i].Key] != nil {
+			rounded.join(p.Keys[e.Changes[i].Key].rounded)
+		}
+	}
+	return rounded
 }
 
 // outcome is nil where the recorded one stands.

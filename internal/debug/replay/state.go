@@ -66,7 +66,7 @@ func (r *Replayer) HashAlong(log *timeline.Log, from *history.Progress, records 
 // StateAlong is HashAlong for a state that is shown as a fact. It spends further reducer calls to set Stray, unless recall is nil.
 func (r *Replayer) StateAlong(log *timeline.Log, from *history.Progress, records iter.Seq2[*timeline.Entry, error], last, cut *history.Cut, recall Recall) (AtCut, error) {
 	p := r.Project()
-	if recall != nil {
+	if p.isShown = true; recall != nil {
 		p.lookout = &lookout{Projection: p, recall: recall}
 	}
 	return p.along(log, from, records, last, cut)

@@ -62,6 +62,15 @@ func SettleHoles(l *timeline.Log, events *history.Cut, seen time.Time) (came, ov
 	}
 }
 
+// ClosedInYoungHole reports whether a log has no writer, and may end before a hole had lasted. A run that no node knows may have filled that.
+func ClosedInYoungHole(l *timeline.Log) bool {
+	if !l.Unwritten() {
+		return false
+	}
+	_, _, left, err := youngHoles(l, nil)
+	return left > 0 || err != nil
+}
+
 // Overdue returns the holes of an export's log that were seen to outlast their Grace while the file was made.
 func Overdue(l *timeline.Log) *history.Cut {
 	if w := l.Room.Window; w != nil && w.Overdue[l.Replica] != nil {

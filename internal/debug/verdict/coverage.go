@@ -125,6 +125,17 @@ func (c *Coverage) Require() error {
 	return err
 }
 
+// MayHaveLateParents lists the ends of the logs that closed in a young hole, though a peer's list says that they ran on. A verdict names no skip there.
+func (c *Coverage) MayHaveLateParents() (ends []source.Missing) {
+	_, hasRecorders := c.in.src.(source.RollCaller)
+	for _, l := range c.Logs {
+		if hasRecorders && l.Part != nil && l.Part.Open && c.Roster.ListerOf(l.Replica) != nil && scope.ClosedInYoungHole(l.Log) {
+			ends = append(ends, scope.UnflushedFrom(l.Replica, l.End+1))
+		}
+	}
+	return ends
+}
+
 // RequireLoad is Require for a restore with which the reader's lineage begins. A run that no node knows may have made its snapshot.
 func (c *Coverage) RequireLoad(at history.Place) error {
 	only := Bound{Replica: at.Replica, Pos: at.Pos}

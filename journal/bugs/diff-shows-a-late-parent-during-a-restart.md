@@ -1,0 +1,15 @@
+# `diff` showed a late parent during a restart
+
+**Found by** a model tester of the verdicts.
+
+**How it showed.** A healthy replica closed its log for a restart while a parent was a second late. `diff` exited 1 and printed that event's key, where `bisect` waited and agreed.
+
+**Cause.** `diff` gives a hole its grace only in a log with a writer. And a difference stood whatever was missing, so nothing asked whether the replica had gone on.
+
+**Fix.** If either log has no writer and ends in a young hole, and the other lists it as a member and has run on, `diff` refuses as `unflushed`. A verdict goes by the same rule.
+
+**Tried.** To ask for all that "no key differs" needs did nothing, since that measure fills a cut's holes.
+
+**Cost.** No key is printed in that case, and `diff` doesn't wait for the replica to return.
+
+**Test.** `TestNoDifferenceRestsOnAYoungHoleOfAMemberThatIsBetweenServers` in `internal/debug/ask` failed without the fix. The script passes.
