@@ -8,8 +8,10 @@
 
 **Fix.** If either log has no writer and ends in a young hole, and the other lists it as a member and has run on, `diff` refuses as `unflushed`. A verdict goes by the same rule.
 
+The same showed once the replica was back, since only holes that its last life had opened got a grace. One that it has loaded now counts from that load.
+
 **Tried.** To ask for all that "no key differs" needs did nothing, since that measure fills a cut's holes.
 
-**Cost.** No key is printed in that case, and `diff` doesn't wait for the replica to return.
+**Cost.** No key is printed in that case, and `diff` doesn't wait for the replica to return. Just after a load with an old hole it waits up to 10 s.
 
-**Test.** `TestNoDifferenceRestsOnAYoungHoleOfAMemberThatIsBetweenServers` in `internal/debug/ask` failed without the fix. The script passes.
+**Test.** `TestNoDifferenceRestsOnAYoungHoleOfAMemberThatIsBetweenServers` and `TestAHoleThatARestartHasJustLoadedGetsItsGrace` in `internal/debug/ask` failed without the fix. The script passes.

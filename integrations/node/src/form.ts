@@ -3,6 +3,7 @@
 //   1x9k2f:1.0.2   Objects whose names have this hash held them in this order, each by its place among the sorted ones.
 //                  If such objects differ in order, the word has each one's places in turn, joined by commas.
 //   1x9k2f+ZHVl    One with such names also had a field of this name, in base64url, that was undefined.
+//   ;1x9k2f.ZHVl   The same in some value of this log, which the event needn't list. With no hash it is any object, and a lone ; is any field.
 //   @              The instances of classes were recorded as objects, but for those that the next words give.
 //   @3k1p0z        A field whose name has this hash held one that was recorded as a text, a number or a list.
 //   ~3k1p0z        Such a field held an object that inherits nothing.
@@ -111,6 +112,51 @@ export function undefinedIn(object: Fields): string[] {
   return lost.map((name) => `${hash}+${Buffer.from(name).toString("base64url")}`);
 }
 
+const logUndefinedWord = ";";
+
+/** With more names than this any may be meant, and with more shapes for one name any object. */
+const [maxUndefinedNames, maxShapesOfAName] = [8, 2];
+
+/** The undefined fields that a log's state has had. Another build may ask for any key, so all values count. */
+export class UndefinedFields {
+  /** By each field's name, as a word has it. */
+  readonly #shapes = new Map<string, Set<string>>();
+  #form: string[] = [];
+
+  get form(): string[] {
+    return this.#form;
+  }
+
+  /** It takes a value that `toJSON` has taken. */
+  add(value: unknown): void {
+    if (typeof value !== "object" || value === null || ArrayBuffer.isView(value) || this.#shapes.size > maxUndefinedNames) return;
+    if ("toJSON" in value && typeof value.toJSON === "function") {
+      this.add((value as { toJSON(): unknown }).toJSON());
+      return;
+    }
+    if (!Array.isArray(value)) for (const word of undefinedIn(value as Fields)) this.#note(word);
+    for (const inner of Object.values(value)) this.add(inner);
+  }
+
+  #note(word: string): void {
+    const [hash = "", name = ""] = word.split("+");
+    const shapes = this.#shapes.get(name) ?? new Set<string>();
+    if (shapes.has(hash) || shapes.size > maxShapesOfAName) return;
+    this.#shapes.set(name, shapes.add(hash));
+    const wordsFor = ([field, all]: [string, Set<string>]) => (all.size > maxShapesOfAName ? [""] : [...all]).map((shape) => `${logUndefinedWord}${shape}.${field}`);
+    this.#form = this.#shapes.size > maxUndefinedNames ? [logUndefinedWord] : [...this.#shapes].flatMap(wordsFor).sort();
+  }
+}
+
+/** Reports whether a run may end otherwise if its values had such fields. Those of its record's own keys are known, so that matters only for others. */
+export function mayGoByLogsUndefined(form: string[], endsAlike: (other: string[], hasField: HasField) => boolean): boolean {
+  const words = form.filter((word) => word.startsWith(logUndefinedWord));
+  if (words.length === 0 || words.includes(logUndefinedWord)) return words.length > 0;
+  const other = [...new Set([...form, ...words.map((word) => word.slice(1).replace(".", "+"))])];
+  const met = { any: false };
+  return !endsAlike(other, () => (met.any = true)) || (met.any && !holdsWhereverUndefined(other, (hasField) => endsAlike(other, hasField)));
+}
+
 /** Says whether the nth object that may have had an undefined field gets it, and whether ahead of its others. */
 export type HasField = (nth: number) => boolean | "first";
 
@@ -147,7 +193,7 @@ export function inForm(recorded: unknown[], form: string[], hasField: HasField =
     const { hash, asRecorded, indices } = shapeOf(names);
     const turn = turns.get(hash);
     const moved = turn?.all[turn.taken++ % turn.all.length]?.map((place) => names[indices + place]) ?? [];
-    const added = (lost.get(hash) ?? []).filter((name) => !Object.hasOwn(value, name)).map((name) => ({ name, where: hasField(places++) }));
+    const added = [...(lost.get(hash) ?? []), ...(lost.get("") ?? [])].filter((name) => !Object.hasOwn(value, name)).map((name) => ({ name, where: hasField(places++) }));
     for (const { name, where } of added) if (where === "first") put(object, name, undefined);
     for (const name of [...moved, ...names]) if (name !== undefined) put(object, name, null);
     for (const name of asRecorded) put(object, name, copy((value as Fields)[name]));

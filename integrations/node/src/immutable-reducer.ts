@@ -3,7 +3,7 @@ import { within } from "./bounded.js";
 import { mayHoldComputed, needsClass } from "./classes.js";
 import { Mixture, recordedMixture } from "./dates.js";
 import type { AnyReducer, ImmutableReducer } from "./ending.js";
-import { frozenWord, holdsWhereverUndefined, twiceWord } from "./form.js";
+import { frozenWord, holdsWhereverUndefined, mayGoByLogsUndefined, twiceWord, type HasField } from "./form.js";
 import { ImmutableReplay, type Outcome, type Reading, type Variation } from "./immutable-replay.js";
 import { freezeValues } from "./inputs.js";
 import { Layout, restKey, type Branch } from "./layout.js";
@@ -50,11 +50,13 @@ function answer(layout: Layout, reducer: AnyReducer, { payload, before, build = 
   if (needsClass(form, Object.keys(before).length, (spy) => inReading({ spy }).run()?.thrown)) return confirmsNothing(before);
   const after = `{${Array.from(likeliest.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
   const goesByIdentity = ![apart, together, clonedTogether].every((other) => other === likeliest || replay.endAlike(likeliest, other));
-  const asGuess = guess(after) + unwatched + deferral(likeliest.thrown?.error) + ownKeysOnly(goesByIdentity);
+  const endsAlikeIn = (other: string[], hasField: HasField) => replay.endAlike(outcome ?? likeliest, new ImmutableReplay(layout, reducer, payload, before, other, { hasField }).run());
+  const ownKeys = ownKeysOnly(goesByIdentity || mayGoByLogsUndefined(form, endsAlikeIn));
+  const asGuess = guess(after) + unwatched + deferral(likeliest.thrown?.error) + ownKeys;
   if (!outcome || goesByIdentity || (likeliest !== outcome && !replay.endAlike(outcome, likeliest))) return asGuess;
   // What passes for all of a collection may be only some of it in a rebuilt state, which may have a rest too.
   const mayLackKeys = layout.parts.some((part) => part.isCollection && replay.hasAll(part)) || !(Object.hasOwn(before, restKey) || layout.partOf(restKey));
-  const reach = mayLackKeys ? unwatched : `,"confined":true`;
+  const reach = (mayLackKeys ? unwatched : `,"confined":true`) + ownKeys;
   const isDisguised = disguises.some((mark) => build.includes(mark)) || mayHoldComputed(form, Object.keys(before).length, () => replay.inputs);
   const goesByUndefined = () => !holdsWhereverUndefined(form, (hasField) => replay.endAlike(outcome, inReading({ hasField }).run()));
   const goesByFreezing = () => form.includes(frozenWord) && !replay.endAlike(outcome, inReading({ spy: freezeValues }).run());

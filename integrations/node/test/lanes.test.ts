@@ -6,8 +6,8 @@ import { first, immutable, keyedBy, keys, type Board, type Move } from "./lanes.
 import { odd } from "./oddities.js";
 import { newRoom, openBug } from "./rig.js";
 
-/** Has a replica make the moves with each build. It may drop one kind before it reads any key. */
-async function play(style: string, name: string, moves: Move[], builds: (typeof immutable)[], drops?: Move["does"]) {
+/** Has a replica make the moves with each build. It may drop one, by its index, before it reads any key. */
+async function play(style: string, name: string, moves: Move[], builds: (typeof immutable)[], drops?: number) {
   const room = newRoom(`${style} ${name}`);
   for (const [n, build] of builds.entries()) {
     let board = first();
@@ -15,8 +15,8 @@ async function play(style: string, name: string, moves: Move[], builds: (typeof 
     const log = style === "keyed" ? new Log(room.recorder, { ...where, state: () => board as unknown as Record<string, unknown> }) : new ImmutableLog(room.recorder, { ...where, keys, state: () => board });
     for (const [i, payload] of structuredClone(moves).entries()) {
       const event = { id: `u:${i + 1}`, payload };
-      if (log instanceof ImmutableLog) board = (log as ImmutableLog<Board>).reduce(board, event, payload.does === drops ? (same) => same : build);
-      else log.apply(event, payload.does === drops ? () => undefined : keyedBy(build));
+      if (log instanceof ImmutableLog) board = (log as ImmutableLog<Board>).reduce(board, event, i === drops ? (same) => same : build);
+      else log.apply(event, i === drops ? () => undefined : keyedBy(build));
     }
   }
   await room.recorder.close();
@@ -48,8 +48,15 @@ for (const style of ["keyed", "immutable"]) {
   });
 
   test(`${style}: a guess that fetched objects were apart confirms no dropped event`, async () => {
-    const room = await play(style, "dropped", [add, { does: "select" }, { does: "drop selected" }], [immutable], "drop selected");
+    const room = await play(style, "dropped", [add, { does: "select" }, { does: "drop selected" }], [immutable], 2);
     assert.deepEqual([room.run("compare").status, room.run("rebuild", "r0").status], [3, 3]);
+  });
+
+  test(`${style}: a dropped event is mended from a fetched value only if no undefined field of the log's may matter`, async () => {
+    for (const [does, status] of [["save", 3], ["add", 0]] as const) {
+      const room = await play(style, `undefined, ${does}`, [{ does: "add", card: { title: "a", due: undefined } }, { does, card: { title: "a" } }], [immutable], 1);
+      assert.equal(room.run("rebuild", "r0").status, status, does);
+    }
   });
 
   test(`${style}: no state is rebuilt past an event that the reducer defers`, async () => {

@@ -15,18 +15,22 @@ import (
 // If events is set, only those count. The log's head was read by the given time. With a young hole in a log
 // whose recorder isn't heard, the error is a *source.MissingError.
 func AwaitParents(l *timeline.Log, events *history.Cut, seen time.Time) (*history.Cut, error) {
-	came, _, err := SettleHoles(l, events, seen)
+	came, _, err := settle(l, events, seen, true)
 	return came, err
 }
 
-// SettleHoles is AwaitParents, and also returns the holes that it saw a live log keep to the end of their Grace, or nil.
+// SettleHoles is AwaitParents for the holes that a log's last life has opened itself. It also returns those that it saw a live log keep to the end of their Grace, or nil.
 func SettleHoles(l *timeline.Log, events *history.Cut, seen time.Time) (came, overdue *history.Cut, _ error) {
+	return settle(l, events, seen, false)
+}
+
+func settle(l *timeline.Log, events *history.Cut, seen time.Time, loadedToo bool) (came, overdue *history.Cut, _ error) {
 	came = history.NewCut(l.Room.Origins)
 	madeLive := l.Tail == source.Excerpt && l.Room.Window != nil && l.Room.Window.Until.IsZero() && !l.Room.Window.Through.IsZero()
 	if l.Tail == source.Closed || l.Tail == source.Excerpt && !madeLive {
 		return came, nil, nil
 	}
-	holes, opened, left, err := youngHoles(l, events)
+	holes, opened, left, err := youngHoles(l, events, loadedToo)
 	if err != nil || left <= 0 {
 		return came, nil, err
 	}
@@ -67,7 +71,7 @@ func ClosedInYoungHole(l *timeline.Log) bool {
 	if !l.Unwritten() {
 		return false
 	}
-	_, _, left, err := youngHoles(l, nil)
+	_, _, left, err := youngHoles(l, nil, true)
 	return left > 0 || err != nil
 }
 
@@ -82,7 +86,8 @@ func Overdue(l *timeline.Log) *history.Cut {
 }
 
 // youngHoles returns the holes that a log's last life has opened and not filled, where the newest opened, and how much of Grace it isn't proved to have lasted.
-func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, opened history.Pos, left time.Duration, err error) {
+// With loadedToo, one that came with its restore counts as opened there.
+func youngHoles(l *timeline.Log, events *history.Cut, loadedToo bool) (holes *history.Cut, opened history.Pos, left time.Duration, err error) {
 	lives := l.Lives(l.End)
 	if len(lives) == 0 || lives[len(lives)-1].FollowsGap() {
 		return nil, 0, 0, nil
@@ -97,14 +102,18 @@ func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, opene
 		return nil, 0, 0, err
 	}
 	holes = last.Cut.Filled().Without(last.Cut).Without(Overdue(l))
-	if holes = holes.Intersect(cmp.Or(events, holes)); first.Cut.Filled().Contains(holes) {
+	switch holes = holes.Intersect(cmp.Or(events, holes)); {
+	case !first.Cut.Filled().Contains(holes):
+		opened = life.Base + 1 + history.Pos(sort.Search(int(life.End-life.Base-1), func(i int) bool {
+			at, failed := l.ProgressAt(life.Base + 1 + history.Pos(i))
+			err = cmp.Or(err, failed)
+			return err != nil || at.Cut.Filled().Contains(holes)
+		}))
+	case loadedToo && holes.Size() > 0 && life.Start == timeline.Restored:
+		opened = life.Base
+	default:
 		return nil, 0, 0, nil
 	}
-	opened = life.Base + 1 + history.Pos(sort.Search(int(life.End-life.Base-1), func(i int) bool {
-		at, failed := l.ProgressAt(life.Base + 1 + history.Pos(i))
-		err = cmp.Or(err, failed)
-		return err != nil || at.Cut.Filled().Contains(holes)
-	}))
 	shown, failed := l.At(opened)
 	if err = cmp.Or(err, failed); err != nil {
 		return nil, 0, 0, err
