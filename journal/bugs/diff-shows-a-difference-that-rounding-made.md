@@ -6,7 +6,7 @@
 
 **Cause.** To bring a replica to the common cut, `diff` replays its events on stored values, which may be rounded. It then compared bytes.
 
-**Fix.** A projection that is to be shown notes, for each key, the numbers among its replays' inputs that may have been rounded. `diff` leaves out a difference which those explain, and exits 3. Two recorded values are compared as before.
+**Fix.** A projection that is to be shown notes, for each key, the largest long decimal among the values that its replays were given. `diff` leaves out a difference of a few units in that one's last place, and exits 3. Two recorded values are compared as before.
 
 **Cost.** One search of those replays' inputs for numbers. Doubles that really differ in their last digits are refused too, if either side needs a replay.
 

@@ -52,7 +52,7 @@ var quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 func (r *Replayer) MissesOnlyNumbers(e *timeline.Entry, result Result) (bool, error) {
 	for i, after := range result.After {
 		recorded := e.Change(result.Record.Changes[i].Key)
-		if recorded != nil && !haveOneText(after.Seen, recorded.After) {
+		if recorded != nil && !slices.EqualFunc(quoted.FindAll(after.Seen, -1), quoted.FindAll(recorded.After, -1), bytes.Equal) {
 			return false, nil
 		}
 	}
@@ -84,44 +84,23 @@ type rounding struct {
 }
 
 func roundedInputs(e *timeline.Entry) (r rounding) {
-	r.note(e.Payload)
+	const longDecimal = len("12345678901234.5")
+	note := func(value []byte) {
+		for _, n := range numeral.FindAll(value, -1) {
+			if !bytes.Contains(n, []byte(".")) {
+				continue
+			}
+			f, _ := strconv.ParseFloat(string(n), 64)
+			if long := len(n) >= longDecimal; long || hasALongerPrint(f) {
+				r.largest, r.long = max(r.largest, math.Abs(f)), r.long || long
+			}
+		}
+	}
+	note(e.Payload)
 	for _, c := range e.Changes {
-		r.note(c.Before)
+		note(c.Before)
 	}
 	return r
-}
-
-func (r *rounding) note(input []byte) {
-	const longDecimal = len("12345678901234.5")
-	for _, n := range numeral.FindAll(input, -1) {
-		if !bytes.Contains(n, []byte(".")) {
-			continue
-		}
-		f, _ := strconv.ParseFloat(string(n), 64)
-		if long := len(n) >= longDecimal; long || hasALongerPrint(f) {
-			r.join(rounding{math.Abs(f), long})
-		}
-	}
-}
-
-func (r *rounding) join(other rounding) {
-	r.largest, r.long = max(r.largest, other.largest), r.long || other.long
-}
-
-// MayDifferByRounding reports whether a key's values at a cut differ only in digits that the rounded inputs of their replays may explain.
-// A side that was never projected is nil.
-func MayDifferByRounding(values [2][]byte, sides ...*Projected) bool {
-	var rounded rounding
-	for _, side := range sides {
-		if side != nil {
-			rounded.join(side.rounded)
-		}
-	}
-	return rounded.largest > 0 && haveOneText(values[0], values[1]) && equalButForNumbers(values[0], values[1], rounded.explains)
-}
-
-func haveOneText(x, y []byte) bool {
-	return slices.EqualFunc(quoted.FindAll(x, -1), quoted.FindAll(y, -1), bytes.Equal)
 }
 
 // hasALongerPrint reports whether a double's 16 or 17 digits are another decimal than its shortest form, as which that is stored.

@@ -24,7 +24,7 @@ type Projected struct {
 	Value
 	recorded []byte // after the last entry fed
 	drifted  bool
-	rounded  rounding // of the inputs of all the replays that led to it
+	rounded  float64 // the largest number that may be rounded, among the values that its replays were given
 }
 
 // Project starts a projection.
@@ -74,7 +74,7 @@ func (p *Projection) Keep(e *timeline.Entry) error {
 	if err != nil {
 		return err
 	}
-	rounded := p.roundingOf(e, before)
+	rounded := p.largestRounded(e, before)
 	for i := range e.Changes {
 		value := Value{Seen: e.Changes[i].After}
 		if after != nil {
@@ -90,20 +90,6 @@ func (p *Projection) Keep(e *timeline.Entry) error {
 		}
 	}
 	return nil
-}
-
-// roundingOf returns what may have been taken from the inputs of an event's replay, if it has had one.
-func (p *Projection) roundingOf(e *timeline.Entry, before []Value) (rounded rounding) {
-	if !p.isShown || before == nil || e.Whole() || e.HasExactDecimals() {
-		return rounded
-	}
-	rounded.note(e.Payload)
-	for i, value := range before {
-		if rounded.note(value.Seen); p.Keys[e.Changes[i].Key] != nil {
-			rounded.join(p.Keys[e.Changes[i].Key].rounded)
-		}
-	}
-	return rounded
 }
 
 // outcome is nil where the recorded one stands.
