@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -37,6 +38,11 @@ func (s datedRuns) FreshHead(ctx context.Context, room string, _ []string) (sour
 }
 
 func TestASinceByPositionReadsNoOldPause(t *testing.T) {
+	synctest.Test(t, testASinceByPositionReadsNoOldPause)
+}
+
+// A report counts a read ahead only if that was made before the answer. So this waits for all, and counts at the source.
+func testASinceByPositionReadsNoOldPause(t *testing.T) {
 	read := func(restarts int) int64 {
 		p, a, b := newPlay()
 		openEmpty(a, b)
@@ -50,9 +56,12 @@ func TestASinceByPositionReadsNoOldPause(t *testing.T) {
 		p.spaceOut(time.Second)
 		src := p.capture()
 		p.sweep(t, src)
+		synctest.Wait()
+		before := src.BytesRead()
 		r := ask(t, datedRuns{src}, verdict.Query{Reducer: p.reducer(), Since: verdict.Bound{Replica: "a", Pos: history.Pos(len(a.records) - 10)}})
 		Equal(t, "the answer", gist(r), "agree")
-		return r.BytesRead
+		synctest.Wait()
+		return src.BytesRead() - before
 	}
 	if few, many := read(30), read(120); 2*many > 3*few {
 		t.Errorf("four times the restarts took %d bytes, up from %d", many, few)
