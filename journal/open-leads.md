@@ -21,7 +21,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - With a named pair and `--until`, three of a tester's splits that d583ae0 called healed no longer are.
 - With late parents, `--since` was refused as `earlier` in a few rooms where 9c810b3 named a split. It didn't recur in 2,500.
 - Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore.
-- By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
+- By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`. It didn't show in 45,000 questions with random bounds and replicas.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.
 
 ## Logs and nodes
@@ -53,7 +53,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 ## Checkers that excuse too much
 
 - Once a room's start is out of view, the judge of real states accepts any refusal as `expired` or `earlier`, unless the room is sound or all its faults are plainly in view. [Some narrower allowances](real-states.md#which-allowances-are-still-needed) have no twin rooms either.
-- That allowance and the others are [bounded by forged reports](rooms-with-habits.md#the-judge). Under `--until` most forged answers still pass.
+- That allowance and the others are [bounded by forged reports](rooms-with-habits.md#the-judge). Under `--until` a quarter of the forged agreements still pass, and half of the flipped healings. Past expiry most forged refusals do.
 - It doesn't time a hole that an early listing posts.
 - With its default flags `tools/faultcheck` always has a recorder cut off, so it demands a closed room's verdict during faults only with `--cut-off 0`.
 
@@ -67,7 +67,8 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 None of these was traced.
 
 - Eight flags of loss in one run with a short retention looked like reported `ErrExpired`, or a leak in the tester's cut.
-- With `--until`, six generated rooms went from `healed: true` to `null`.
+- With `--until`, six generated rooms went from `healed: true` to `null`. [One cause](bugs/later-fault-on-its-key-revives-an-old-split.md) of that is mended. With a time after their last record, 3,039 rooms all kept their healing, and one named pair's drift lost its replica.
+- The jump's audit failed in one generated room of 13,000 with bounds. What it printed differs by an empty list of keys, for none.
 - Bounded exports don't record overdue holes.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.

@@ -29,6 +29,16 @@ The wide allowance for refusals as `earlier` or `expired` stays. `TestTheAllowan
 | Late, with restores | 92 of 114 | 89 of 109 | 27 of 27 | 18 of 114 | 84 |
 | Late, with none | 55 of 57 | 44 of 49 | 15 of 15 | 0 of 57 | 216 |
 
+**Tightened since.** Under `--until` the judge had ignored every match and stated hash. It now uses those that lie wholly before the bound, and a key that no later event of the range uses must not differ in an answer that says all has healed. Past expiry it uses a match that both sides began with equal keys and all that either has lost.
+
+| Forgeries caught | As above | Now |
+| --- | --- | --- |
+| `agree` under `--until` | 67 of 171 | 134 of 174 |
+| `healed` flipped under `--until` | 43 of 170 | 80 of 172 |
+| `agree` past expiry | 95 of 109 | 99 of 107 |
+
+The debugger got no wrong answer and no miss from it in 91,000 questions with bounds, in 11,399 new rooms, or in 24,000 past expiry. The forgeries that still pass under `--until` are mostly of drifts, of orders that only the constructed end shows, and of rooms with restores after the bound.
+
 ## In eaa506e6
 
 The package and its generator were copied into that commit, with no change to the product, and run on the aftermaths from seed 1 to 120. The goal was eight of W1 to W30, and wasn't shown. A model matched each room to a bug by reading it, and not by applying that bug's fix.

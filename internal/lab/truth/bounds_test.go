@@ -58,8 +58,8 @@ var sights = map[string]struct {
 	mostDoubts int
 }{
 	"whole":              {func(t *trial) truth.View { return t.whole }, percents{"agree": 93, "healed": 82, "refusal": 93, "suspect": 95, "replica": 96, "behind": 100}, 0},
-	"until":              {(*trial).untilLate, percents{"agree": 36, "healed": 22, "refusal": 93, "suspect": 94, "replica": 95, "behind": 100}, 0},
-	"retained":           {(*trial).retained, percents{"agree": 84, "healed": 82, "refusal": 22, "suspect": 95, "replica": 100, "behind": 100}, 33},
+	"until":              {(*trial).untilLate, percents{"agree": 74, "healed": 43, "refusal": 93, "suspect": 94, "replica": 95, "behind": 100}, 0},
+	"retained":           {(*trial).retained, percents{"agree": 90, "healed": 82, "refusal": 22, "suspect": 95, "replica": 100, "behind": 100}, 33},
 	"past_a_gap":         {(*trial).pastAGap, percents{"agree": 92, "healed": 77, "refusal": 4, "suspect": 95, "replica": 100, "behind": 100}, 46},
 	"late_with_restores": {lateSight(false), percents{"agree": 77, "healed": 78, "refusal": 12, "suspect": 43, "replica": 100, "behind": 100}, 31},
 	"late_with_none":     {lateSight(true), percents{"agree": 92, "healed": 85, "refusal": 0, "suspect": 81, "replica": 100, "behind": 100}, 74},

@@ -242,6 +242,34 @@ func (h *hearing) sinceCapture(l *lineage) []step {
 	return l.steps
 }
 
+// partsPastExpiry reports whether two lineages come to differ in a stretch that each began with all that either has lost, and with equal keys.
+func (h *hearing) partsPastExpiry(p *pair) bool {
+	if len(h.Expired) == 0 || !h.Since.IsZero() || !h.seesEnd() || h.Late || h.room.Whole > 0 {
+		return false
+	}
+	lost := new(events)
+	for _, l := range p.sides {
+		for _, s := range l.steps {
+			if s.Moment == nil || s.Record == nil || h.kept(s) {
+				continue
+			} else if lost.join(h.cut(s.Moment)); isRestore(s.Moment) && s.Record.Pos > 1 {
+				return false
+			}
+		}
+	}
+	followsTheLoss := func(e int) bool {
+		return all(p.sides[:], func(l *lineage) bool {
+			hasALink := l.held.has(e) || !slices.ContainsFunc(l.faults, func(f *fault) bool { return f.event == e && h.linkHasExpired(f) })
+			return hasALink && l.held.covers(lost) && all(l.steps[l.at[e]:], func(s step) bool {
+				return s.Moment == nil || s.Record == nil || h.kept(s) && !lost.has(s.event)
+			})
+		})
+	}
+	return slices.ContainsFunc(p.stretches, func(s *stretch) bool {
+		return s.differs() && s.beginsClean() && all(s.events.list(), followsTheLoss) && !h.awaitsEvent(p, s) && !h.passesForLag(p, s)
+	})
+}
+
 // lossHides reports whether two lineages differ only by lost drifts that no later hash takes in, on keys that one side never gives.
 func (h *hearing) lossHides(p *pair) bool {
 	hidden := func(key string) bool {

@@ -26,7 +26,7 @@ func statedHashes(m *sim.Moment) [2]string {
 // checkStatedHashes rejects "agree" where two replicas really held the same events, and stated unequal hashes.
 // It knows no match or lineage in use, and so shares none of their allowances.
 func (h *hearing) checkStatedHashes() *Mistake {
-	if h.report.Outcome != report.Agree || !h.Since.IsZero() || !h.seesEnd() {
+	if h.report.Outcome != report.Agree || !h.Since.IsZero() || len(h.Gaps) > 0 {
 		return nil
 	}
 	type subject struct {
@@ -45,7 +45,7 @@ func (h *hearing) checkStatedHashes() *Mistake {
 				continue
 			}
 			for sort, hash := range statedHashes(s.Moment) {
-				if hash == "" {
+				if hash == "" || !h.liesBeforeUntil(s.Moment) {
 					continue
 				}
 				of := subject{string(held.bits.Bytes()), sort}

@@ -48,8 +48,8 @@ func (h *hearing) visible() (found []split) {
 		}
 	}
 	h.anyPair(func(p *pair) bool {
-		for _, s := range p.stretches {
-			if h.seesAll() && s.differs() && !h.awaitsEvent(p, s) && !h.passesForLag(p, s) {
+		for _, s := range h.stretchesInView(p) {
+			if s.differs() && !h.awaitsEvent(p, s) && !h.passesForLag(p, s) {
 				if found = append(found, split{}); s.beginsClean() && p.plain(s) {
 					found[len(found)-1].span = &s.events
 					found = append(found, h.keyByKey(p, s)...)
