@@ -68,6 +68,7 @@ None of these was traced.
 
 - Eight flags of loss in one run with a short retention looked like reported `ErrExpired`, or a leak in the tester's cut.
 - With `--until`, six generated rooms went from `healed: true` to `null`. [One cause](bugs/later-fault-on-its-key-revives-an-old-split.md) of that is mended. With a time after their last record, 3,039 rooms all kept their healing, and one named pair's drift lost its replica.
+- In a small day with a retention of 100 s, a healed drift had `healed: null` for the 3 s before it expired, by the doubt of its own hashes. In two such days on busy cores, `--live` on one healthy old room with hundreds of logs spent up to 9 s on its own work. A third day didn't show that.
 - The jump's audit failed in one generated room of 13,000 with bounds. What it printed differs by an empty list of keys, for none.
 - Bounded exports don't record overdue holes.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.

@@ -12,6 +12,8 @@
 
 **Why no refusal ends that.** A log whose end is unknown has the same records with and without a rollback there, and `--until` before such an end must agree: it is the way to ask about a killed writer's room. Refusing for gaps alone takes ten lines. But then no range by position agrees in a room where two logs have gaps, as after any crash of a server with two replicas, and the refusal has no command that answers the rest.
 
+**That was built again, and not kept.** With three lines in `gapThatGoesBack`, the open test and the contract's 60 cases pass. In packages `verdict`, `archive`, `inspect` and `ask` only the room with a plain later gap changes, from `agree` to `gap`. But the same false `agree` stays past a silent or a sealed end, and the contract's case `killed-producer` demands the first. A room would agree while its server is dead, and be refused for good once that is replaced. By reading, a refusal would also lose its range before the first of two gaps, after nine futile tries.
+
 **What would.** End the range where each log first passes the cut, and give later lives to `--since`. An answer would then never change. But splits that `--until` names today would agree, and one between two replicas that both went back could no longer be named at its own position. That changes what a bound is for every reader and for exports, and wasn't built.
 
 **What to do.** Bound the range by a time, or read what the report lists as missing outside it.
