@@ -307,3 +307,7 @@ A model that didn't write that change read it. One allowance changed: among sile
 It now demands that each is an origin of the room's events that has no log. With the product made to add a letter to those names, the check as it stood passed, and this one objects.
 
 Neither form reads the ranges of a refused agreement. `TestARefusalForAReplicaThatMayHaveJoinedNamesWhatIsKnownToBeMissing` pins those.
+
+## `TestASinceByPositionReadsNoOldPause`
+
+A model that didn't write c25074e7 read it. It is stricter: the rooms and the limit are the same, and it now also counts the reads ahead that end after the answer. With its fix taken out it fails five times of five, with the same counts each time.
