@@ -10,7 +10,7 @@
 
 **Fix.** Five times a second `record` notes in shared memory when it last read its pipe, or found it empty. Linux notes when a segment's last process let go of it. If that was a second or more later, sending the spool doesn't answer for its recorder. The first look into the segment settles that, since it overwrites the system's note. The first fix stopped noting at SIGTERM, so a tester's hung `record` that got that before its kill was still excused. It now notes until it exits, and a stop that finds its reader hung leaves the spool partial too.
 
-**A second fix, for writers with no positions.** The tester's writer was one. Such a writer can give no line again, so what its pipe held is lost for good. From its first run on, a kill leaves the spool partial, however short the hang and on any system. The mark goes when the input ends, or `record` stops in order. A writer that waits for the answer to each `open` line can leave no run unread, and is spared. So is the Node package, by its tally.
+**A second fix, for writers with no positions.** The tester's writer was one. Such a writer can give no line again, so what its pipe held is lost for good. From its first line on, a kill leaves the spool partial, however short the hang and on any system. The mark goes when the input ends, or `record` stops in order. A writer that waits for the answer to each `open` line can leave no run unread, and is spared. So is the Node package, by its tally. At first only a log that began with a state counted, and a tester got `agree` with one that went on after a check: `TestSoDoesOneWhoseWriterWentOnAfterACheck`.
 
 **Why the rest is open.** What a pipe held at the kill is gone, so a `record` that dies at once leaves the same facts whether or not a run waited there. A writer with positions is safe if it sends all that wasn't acknowledged again, but nothing shows whether it has.
 

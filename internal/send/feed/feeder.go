@@ -32,7 +32,8 @@ type feeder struct {
 
 	tags history.Tags // what every run begins with
 
-	registration registration
+	registration   registration
+	isUnrepeatable bool // the spool has been told so
 
 	ended    atomic.Bool // such a host's input was read to its end
 	parted   atomic.Bool // the input has ended in an empty line, by which such a host says that it holds no more
@@ -162,6 +163,7 @@ func (f *feeder) take(line *lines.Line, number uint64) error {
 	if !l.awaited && !l.hasRecords() {
 		f.noteUnopened(line)
 	}
+	f.noteUnrepeatable(l, line)
 	if line.Members != nil {
 		l.announced = true
 		return f.use(name, l, line.Members, nil)

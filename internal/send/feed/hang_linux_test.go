@@ -48,6 +48,11 @@ func TestASpoolWhoseWriterGivesNoPositionsAnswersForNobodyAfterAKill(t *testing.
 	Equal(t, "whether it may lack a run", isPartialAfterAHang(t, fmt.Sprintf(restoreOfRoom, "r"), 0), true)
 }
 
+func TestSoDoesOneWhoseWriterWentOnAfterACheck(t *testing.T) {
+	const check = `{"room":"r","replica":"a","check":{"cut":{},"state":{}}}` + "\n"
+	Equal(t, "whether it may lack a run", isPartialAfterAHang(t, check, 0), true)
+}
+
 func TestOpenBugASpoolWhoseOwnerWasKilledOverAnUnreadLineAnswersForNobody(t *testing.T) {
 	OpenBug(t, "killed-record-is-excused-over-its-unread-pipe")
 	Equal(t, "whether it may lack a run", isPartialAfterAHang(t, "", 100*time.Millisecond), true)
