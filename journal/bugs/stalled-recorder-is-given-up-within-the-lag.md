@@ -24,6 +24,8 @@ A recorder could instead call with no echo while its pump is busy. That helps on
 
 **What that uncovered.** `TestARepeatOnARecorderThatIsCutOffIsNoDrift` then failed, since its cut now lasts 10 s. A recorder that was back had saved all, but paused for up to 0.2 s more before it vouched again, and was refused at once as long silent. Any answer of that node now ends the pause. The test is unchanged.
 
+**What it broke.** A running room that had yet to log since the question waited out the stall too, though its next records would have settled it. It now looks for those first: `TestARunningRoomThatGoesOnWaitsForNoStalledRecorder`. The fault simulation showed that, since its sabotage "list no unheard run" was no longer caught. That also shows a blind spot of its checker, which counts a live log's records: a run that an answer leaves out goes unnoticed if as many others came during the question.
+
 **Cost.** The nodes can't tell a stall from a freeze or a cut. So in the first 10 s of those, a question that the silence refuses now waits out those seconds, where it took 2 or 3. Later ones are refused at once, as before. `TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers` is unchanged, but its 3 s now hold only because its frozen recorder has never vouched.
 
 **Tests.** `TestARecorderThatStallsForLessThanTheLagCostsNoAnswer` failed before. `TestARecorderThatStallsIsWaitedForOnlyWhileItsVouchLasts` bounds the wait.

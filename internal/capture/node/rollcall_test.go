@@ -275,6 +275,27 @@ func TestARecorderThatStallsIsWaitedForOnlyWhileItsVouchLasts(t *testing.T) {
 	})
 }
 
+func TestARunningRoomThatGoesOnWaitsForNoStalledRecorder(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, stalled := r.recorder("home"), r.recorder("stalled")
+		addOne(Must(stalled.Log("other", "a")), 1, 1)
+		logs := []*recorder.Log{Must(home.Log("r", "a", "a", "b")), Must(home.Log("r", "b", "a", "b"))}
+		apply := func(n int) {
+			for _, log := range logs {
+				addOne(log, n, n)
+			}
+		}
+		apply(1)
+		r.flush(home, stalled)
+		r.cut("stalled", "*")
+		time.Sleep(time.Second)
+		began := time.Now()
+		defer time.AfterFunc(time.Second, func() { apply(2) }).Stop()
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+		Equal(r.T, "on the fake clock, that took under 5 s", time.Since(began) < 5*time.Second, true)
+	})
+}
+
 func TestRecordersThatCloseBesideADeadNodeAnswerTheRoll(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		var recorders []*recorder.Recorder
