@@ -311,3 +311,13 @@ Neither form reads the ranges of a refused agreement. `TestARefusalForAReplicaTh
 ## `TestASinceByPositionReadsNoOldPause`
 
 A model that didn't write c25074e7 read it. It is stricter: the rooms and the limit are the same, and it now also counts the reads ahead that end after the answer. With its fix taken out it fails five times of five, with the same counts each time.
+
+## The day's judge past a lost run, and a test's stopped nodes
+
+A model that wrote neither change read both.
+
+| Check | Finding |
+| --- | --- |
+| `covers` in the fleet's judge | It allows more, and rightly: automatic positions don't count a lost run's records. The allowance needs a gap that the report names before its range, is at most the records that the fleet knows to be unsaved, and never applies to the bound's own log. |
+| `episodeOf` | A drift with no keys is now matched by its replica and place alone. One with keys is held to them as before. |
+| `TestNoReaderCanTellWhatASilentNodeHasExpired` | As strict. Only the way in which its nodes come to expire late has changed. |

@@ -10,4 +10,6 @@
 
 **Test.** `TestAMemberThatIsBetweenServersInAYoungHoleIsNotBlamed` in `internal/debug/verdict`. Three of its four rooms failed without the fix, and both of the tester's scripts now pass.
 
-**Cost.** A real skip in a replica's last ten seconds is refused as `unflushed` in those two forms too, until the replica returns or its peers list the members without it.
+**A third form** was found by a model tester of that fix. A joiner shared the hole, and one of the two was between servers. The question waited, and saw the running one get the parent. But the review then took a hole at the end of any running log to have lasted, and the closed one was blamed. It is now told what came during the wait. `TestAParentThatComesToOneHolderOfAHoleConvictsNoOtherThatIsBetweenServers` failed without that, and the tester's script passes.
+
+**Cost.** A real skip in a replica's last ten seconds is refused as `unflushed` in those forms too, until the replica returns or its peers list the members without it.

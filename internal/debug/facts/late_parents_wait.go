@@ -26,6 +26,9 @@ func (f *Facts) leftBeforeRange(e *End) (bool, error) {
 	return err == nil && f.Extent.Since.Contains(cut), err
 }
 
+// Arrived returns, by replica, the late parents that were applied while the query waited. The extent doesn't have those records.
+func (f *Facts) Arrived() map[string]*history.Cut { return f.arrived }
+
 // ArrivedFor returns the events that a lineage's replica applied while the query waited.
 func (f *Facts) ArrivedFor(e *End) (*history.Cut, error) {
 	arrived := history.NewCut(f.Origins)

@@ -17,6 +17,14 @@ type Hole struct {
 	Event history.Dot
 	// Shown is that lineage's record which shows the hole, and Held another's which has the event.
 	Shown, Held history.Place
+
+	arrived map[string]*history.Cut // as in Compared
+}
+
+// hasSinceComeTo reports whether a log has applied the event past its last record at hand.
+func (h Hole) hasSinceComeTo(log *timeline.Log) bool {
+	came := h.arrived[log.Replica]
+	return came != nil && came.Has(h.Event)
 }
 
 // IsYoung reports whether a hole had yet to last when its records ended. That hints at a late parent.
@@ -42,7 +50,7 @@ func (h Hole) lasted(forest *lineage.Forest, life *lineage.Life, from history.Po
 	if cmp.Or(err, lastErr, heldErr) != nil || held.Cut.Has(h.Event) {
 		return false
 	}
-	stillWritten := life.End == log.End && log.Running && !slices.Contains(log.Unproved, life.End+1)
+	stillWritten := life.End == log.End && log.Running && !h.hasSinceComeTo(log) && !slices.Contains(log.Unproved, life.End+1)
 	heldOpen := first.Kind != history.Check && log.IdleAfter(life.End) >= scope.Grace // so it was a skip under a running writer
 	if stillWritten || heldOpen || scope.GraceLiesBetween(first, last, forest, h.Event, h.Held) {
 		return !slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool { return from < pos && pos <= life.End })
@@ -55,13 +63,12 @@ func (h Hole) closedIn(life *lineage.Life, from history.Pos) (closed []*timeline
 	if life == nil {
 		return nil
 	}
-	if last, err := life.Last(); err == nil && last.Cut.Has(h.Event) {
-		return nil
-	} else if life.End == life.Log.End && life.Log.Unwritten() {
+	lacks := func(progress *history.Progress, err error) bool { return err != nil || !progress.Cut.Has(h.Event) }
+	if life.End == life.Log.End && life.Log.Unwritten() && lacks(life.Last()) {
 		closed = append(closed, life.Log)
 	}
 	for _, next := range life.Copies {
-		if next.From.Pos >= from {
+		if next.From.Pos >= from && lacks(next.First()) {
 			closed = append(closed, h.closedIn(next, next.Base)...)
 		}
 	}

@@ -59,6 +59,8 @@ type Compared struct {
 	// Cuts has the events of each of those that is behind, and maybe of others.
 	Cuts    map[history.Place]*history.Cut
 	Orphans Orphans
+	// Arrived has, by replica, the late parents that were applied past the extent, while the question waited for them.
+	Arrived map[string]*history.Cut
 }
 
 // Review holds one answer against the runs that may be missing.
@@ -70,12 +72,13 @@ type Review struct {
 	ends    []roster.End
 	cuts    map[history.Place]*history.Cut
 	orphans Orphans
+	arrived map[string]*history.Cut
 	claim   ruling.Claim
 }
 
 // NewReview reads nothing yet. The claim is an agreement or a split.
 func NewReview(q Question, c Compared, claim ruling.Claim) *Review {
-	return &Review{q, c.Extent, c.Roster, c.Roster.Origins(c.Ends), c.Ends, c.Cuts, c.Orphans, claim}
+	return &Review{q, c.Extent, c.Roster, c.Roster.Origins(c.Ends), c.Ends, c.Cuts, c.Orphans, c.Arrived, claim}
 }
 
 func (r *Review) agrees() bool { return r.claim.Agrees }

@@ -49,7 +49,7 @@ func (r *Review) holeOf(c *report.Culprit) (Hole, bool) {
 	if err != nil {
 		return Hole{}, false
 	}
-	return Hole{Event: r.x.Room.Origins.Dot(*c.ID), Shown: claim.At[1], Held: claim.At[0]}, true
+	return Hole{Event: r.x.Room.Origins.Dot(*c.ID), Shown: claim.At[1], Held: claim.At[0], arrived: r.arrived}, true
 }
 
 func (r *Review) isYoungSkip(c *report.Culprit) bool {

@@ -373,25 +373,29 @@ func TestAPageListsAParentThatArrivesWhileItWaits(t *testing.T) {
 	})
 }
 
-// listedBy is a source in which one replica runs, and lists another that has closed.
+// listedBy is a source in which some replicas run, and list another that has closed.
 type listedBy struct {
 	withRoll
-	running, closed string
+	running []string
+	closed  string
 }
 
 func (s listedBy) Head(ctx context.Context, room string) (source.Head, error) {
-	head, err := s.withRoll.Head(ctx, room)
-	head.Members = []string{s.running, s.closed}
+	return s.listing(s.withRoll.Head(ctx, room))
+}
+
+func (s listedBy) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
+	return s.listing(s.withRoll.FreshHead(ctx, room, replicas))
+}
+
+func (s listedBy) listing(head source.Head, err error) (source.Head, error) {
+	head.Members = slices.Sorted(slices.Values(append(slices.Clone(s.running), s.closed)))
 	for i := range head.Logs {
-		if l := &head.Logs[i]; l.Replica == s.running {
+		if l := &head.Logs[i]; slices.Contains(s.running, l.Replica) {
 			l.Tail, l.Running, l.Given, l.Members = source.Live, true, time.Now(), head.Members
 		}
 	}
 	return head, err
-}
-
-func (s listedBy) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
-	return s.Head(ctx, room)
 }
 
 func TestAMemberThatIsBetweenServersInAYoungHoleIsNotBlamed(t *testing.T) {
@@ -406,10 +410,41 @@ func TestAMemberThatIsBetweenServersInAYoungHoleIsNotBlamed(t *testing.T) {
 					if b.apply(a.make("%s", payloads[1])); last != b.name {
 						p.cast(last).loads(*b, 7)["except"] = [][]string{{"a:1", "a:1"}}
 					}
-					src := listedBy{withRoll{p.capture(), nil}, "a", last}
+					src := listedBy{withRoll{p.capture(), nil}, []string{"a"}, last}
 					Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), "unflushed")
 				})
 			})
 		}
+	}
+}
+
+func TestAParentThatComesToOneHolderOfAHoleConvictsNoOtherThatIsBetweenServers(t *testing.T) {
+	for closed, running := range map[string]string{"b": "c", "c": "b"} {
+		t.Run(closed+" is closed", func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p, a, b := newPlay()
+				openEmpty(a, b)
+				run(5, "n+1", a, b)
+				parent := a.make("k+1")
+				b.apply(a.make("j+1"))
+				c := p.cast("c")
+				c.loads(*b, 7)["except"] = [][]string{{"a:1", "a:1"}}
+				src, began, waiting := p.capture(), time.Now(), map[string]*actor{"b": b, "c": c}[running]
+				logged := len(waiting.records)
+				grow := func() {
+					if time.Since(began) >= time.Second && len(waiting.records) == logged {
+						waiting.apply(parent)
+						for _, other := range []*actor{a, b, c} {
+							if other != waiting {
+								other.records = nil
+							}
+						}
+						p.captureMore(src, logged)
+					}
+				}
+				listed := listedBy{withRoll{growing{src, grow}, nil}, []string{"a", running}, closed}
+				Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), listed, verdict.Query{Room: room, Reducer: p.reducer()}))), "unflushed")
+			})
+		})
 	}
 }
