@@ -70,6 +70,15 @@
 | 240000515 | A restore with no `from` had another state than its own log had, and was named. It had loaded the drifted state of a replica that records nothing more. | Such a restore may copy any replica that had its events, whichever it is linked to. It is named only if each of those went on sound. One that restarted there is heard through its restart, which misses a drift between two snapshots. |
 | 240000661 | The sweeper listed a skip on one of two logs that open with it, two moves after the one that made it. | The premise about two such openings also covers a hole that only a later record shows. |
 
+Rooms with [a lent hole](rollback-moves-a-skip-to-its-loader.md) were grouped by cause, and these were mended. Their specimens are in `missed`.
+
+| Seed | How it showed | Fix |
+| --- | --- | --- |
+| 1001637, 1000251, 1001738 | The sweeper kept a skip as healed, though a snapshot with no `from` had brought its damage back. | An earlier `healed` stands only while the judge still sees no damage in use. |
+| 1001274, 1001475 | A loader was named, once the first record of its lender's old hole had expired. | That hole's age is open. |
+| 1000660 | A loader was named, since another loader got the event, and passed for the move of a lender whose log went on. | So is that one's. |
+| 1000890, 1000518 | A skip had healed, though its replica had only loaded the same hole again from another. | Its healing is unknown. |
+
 ## The judge's mistakes
 
 | Seed | It had rejected a true report, and now |
@@ -80,6 +89,7 @@
 | 62000005 and three more | Doesn't count `behind` where a snapshot has two sources and some lineage had a hole. That check is new. |
 | 68100008 | Takes a migrating restore with no `from`, that goes back over only checks, for a restart. It accepted `agree` for the restart, whose records are the same (`TestTwinRoomsAllowTheSameReport`). |
 | 73000236, 65000726, 76000100 | Accepts an early listing of a drift on no replica, while the snapshot's source has yet to send its fault. A spoiled load leaves the same records (`TestALoadedRepeatIsADriftOnNoReplicaUntilItIsSent`). |
+| 1000197, 1001349, 1000431 | Accepts a loader's name if its lender lost the hole's state only to a copy of it, with no `from`. That has the records of a restart. |
 | 81000009 | Lets an incident stay open past a gap, as it did past expiry. |
 | 210000033, 210000072 | Accepts "not on this replica, but on that one" for the hash of a drift that no record of its replica shows, as it did "nowhere". It checks that the other place really had that hash. |
 
@@ -120,6 +130,8 @@ Before those two, 16,100 rooms from seed 250000001 had three failures, so there 
 | 220000252, 230000078 | In a late capture, `behind` counts too few events: it leaves out one that a replica may have had before its log began, or that only a member with no record holds. |
 | 230000826 | While a snapshot's source has sent nothing, the sweeper links it to a replica with a garbled payload, and lists a drift on no replica. The two do differ. |
 | 250000236, 250000383 | A page of two equal states names a drift on no replica at a load, which faithfully copied a drift that the other state has too. Only a third lineage shows that. Doubting it where a snapshot has rival sources changed nothing, since these have none. It would take a pass over the whole room for each page about a bad load. |
+| 300000477 | A skip has healed, though a closed log that has wholly expired had loaded it. That is [a bug of its own](closed-faulty-replica-expires-into-agree.md). |
+| 1001179, 1001670, lent holes | Cuts list no holes, and the skipper's first records or the loader's restore have expired. The loader is named, or it passes for one that is behind. |
 | 3, merged | A snapshot with no `from` brings a late parent, and the replica then applies an event again. The listed skip's healing is unknown, so a healthy room's alert fires. `MayLiveOn` clears such a snapshot only by its source, or by a peer that ends equal to it. The specimen has neither, since no other log holds one of its events. |
 
 In the first row no count is right in every past, since a log with no opening restore may have had those events or not. The report would have to say "at least".

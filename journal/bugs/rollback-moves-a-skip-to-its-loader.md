@@ -21,7 +21,7 @@ No generated room could show either: none lent a hole for so long, and the judge
 | Under 10 s, even with the pause before the restore or a gap, and with no step back taken off | The loader |
 | Anything between | Nobody: `undecided`, with the lender as the suspect |
 
-The pause before a restore counts unless a run is known to have ended there.
+The pause before a restore counts unless a run is known to have ended there. The age is open too if the hole's first record has expired, or if the event came only to a loader while the lender's own log went on.
 
 The new rooms showed two more mistakes, which are mended too. A clock that stepped back hid an old hole from `agree`. And a replica that loaded one hole twice had a healed skip and a lasting one of the same event.
 
@@ -32,6 +32,6 @@ The new rooms showed two more mistakes, which are mended too. A clock that stepp
 | Before | 5,712 | 716 | 668 | 322 |
 | After | 5,712 | 9 | 2 | 408 |
 
-The misses leave out refusals of a hole whose age is really open. The nine are under [rare wrong answers](rare-wrong-answers-in-small-rooms.md).
+The misses leave out refusals of a hole whose age is really open. Rooms from other seeds are under [rare wrong answers](rare-wrong-answers-in-small-rooms.md).
 
 **Cost.** A lender that was quiet for 10 s before its rollback gets the room refused, where its loader was named. So does one that was down for that long, if its host gives the positions and no cluster dates its runs. A young hole that a restore ended has its records read once more.

@@ -27,7 +27,7 @@ func (h *Healer) MayLiveOn(found *finding.Finding) bool {
 	if slices.ContainsFunc(found.Effects, addsDoubt) || h.mayGoOnUnseen(found) || h.sideMayStay(found) || h.rightSideMayStay(found) {
 		return true
 	}
-	if h.twinMayStay(found) || h.lateLogMayHoldIt(found) || h.causeMayLast(found) {
+	if h.twinMayStay(found) || h.lateLogMayHoldIt(found) || h.causeMayLast(found) || h.skipperStillLacksIt(found) {
 		return true
 	}
 	if found.Upheld() { // the loaders' poll has put what still differs down to the odd one
@@ -52,6 +52,17 @@ func (h *Healer) MayLiveOn(found *finding.Finding) bool {
 			return false
 		}
 		return !slices.ContainsFunc(cleared, func(peer *facts.End) bool { return h.endEqual(e, peer) && !h.hasItsLike(peer, found) })
+	})
+}
+
+// skipperStillLacksIt reports whether a skip's replica has only left that state for a snapshot which the same hole damages.
+func (h *Healer) skipperStillLacksIt(found *finding.Finding) bool {
+	return found.Kind == judge.Skip && slices.ContainsFunc(h.InUse, func(e *facts.End) bool {
+		if e.Life.Begins.Replica != found.Shown().Replica || !h.hasItsLike(e, found) {
+			return false
+		}
+		loaded, err := e.Life.First()
+		return err != nil || loaded.Cut.Reaches(h.Origins.Dot(found.ID)) // nothing unread heals
 	})
 }
 

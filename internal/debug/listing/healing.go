@@ -23,7 +23,7 @@ func (r *lister) listedHealing(found *finding.Finding, c *report.Culprit) report
 	if healing == report.Unhealed && r.leavesOnlyWhatIsExpected(found.Named()) {
 		healing = report.Healed
 	}
-	newDamage := r.Healer.LeavesOneStuck(found.Named())
+	newDamage := r.Healer.LeavesOneStuck(found.Named()) || !r.Damage.SeemsHealed(found.Named())
 	if healing == report.HealingUnknown && r.wasListedAsHealed(c) && !newDamage { // nothing else undoes a proof
 		return report.Healed
 	}

@@ -49,9 +49,22 @@ func (s *Sequel) Delay(from *lineage.Life, h Hole) (Delay, error) {
 		if err != nil {
 			return Late, err
 		}
+		if leavesALogThatGoesOn(way) {
+			delay = max(delay, MaybeSkipped)
+		}
 		mildest = min(mildest, delay)
 	}
 	return mildest, nil
+}
+
+// leavesALogThatGoesOn reports whether a way rests on a move from a name that is used again. That loader is more likely another replica.
+func leavesALogThatGoesOn(way []*lineage.Life) bool {
+	for i, life := range way[:len(way)-1] {
+		if way[i+1].Log != life.Log && life.End < life.Log.End {
+			return true
+		}
+	}
+	return false
 }
 
 // delayUnseen is Delay for an event that no record brings. It may lie in a gap that begins while the hole is young.
@@ -159,6 +172,9 @@ func (s *Sequel) timeWith(life, next *lineage.Life, h Hole) (proved, possible ti
 	}
 	if proved, err = ProvedAge(first, life.End); err != nil {
 		return 0, 0, err
+	}
+	if log.Replica == h.Shown.Replica && h.Shown.Pos <= log.Expired { // so has the start of its time
+		return proved, Grace, nil
 	}
 	possible, err = seemingAge(first, last)
 	quiet := log.IdleAfter(life.End)

@@ -20,6 +20,8 @@ type arrival struct {
 	kept time.Duration
 	// mayBeKept also counts the pause before each restore, in which the replica may have been down.
 	mayBeKept time.Duration
+	// keptUntilSetBack is kept, but for states that a copy of themselves replaced. With no `from` that passes for a restart.
+	keptUntilSetBack time.Duration
 	// pauses are those that make up kept.
 	pauses []time.Duration
 }
@@ -49,6 +51,9 @@ func (j *Judge) arrivalAfter(from, shown *sim.Moment, id history.ID) (a arrival)
 			if sum.mayBeKept += pause; !isRestore(m) {
 				sum.kept, sum.pauses = sum.kept+pause, append(sum.pauses, pause)
 			} else if lastRecord(m.Prev) != last {
+				if !j.cut(m).equal(j.cut(last)) {
+					sum.keptUntilSetBack = sum.kept
+				}
 				a = sum
 			}
 		}
@@ -64,12 +69,13 @@ func (h *hearing) loadedTheHole(f *fault, replica string) bool {
 		return false
 	}
 	id, room := h.events[f.event].id, cmp.Or(h.whole, h.Judge)
-	lender := h.arrivalAfter(f.planted, f.planted, id)
+	lender := room.arrivalAfter(f.planted, f.planted, id)
 	comesToAnHeir := !lender.comes && slices.ContainsFunc(room.onward(history.Place{Replica: f.planted.Replica, Pos: f.planted.Record.Pos}, id), func(m *sim.Moment) bool {
 		return isEvent(m) && m.Record.ID == id
 	})
-	return (lender.late() || comesToAnHeir) && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
-		return s.Moment != nil && s.Replica == replica && isRestore(s.Moment) && (h.awaitsAlone(s.Moment, f.planted, id) || !h.arrivalAfter(s.Moment, f.planted, id).late())
+	passesForLate := lender.late() || lender.comes && !h.room.From && lender.keptUntilSetBack < grace
+	return (passesForLate || comesToAnHeir) && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
+		return s.Moment != nil && s.Replica == replica && isRestore(s.Moment) && (h.awaitsAlone(s.Moment, f.planted, id) || !room.arrivalAfter(s.Moment, f.planted, id).late())
 	})
 }
 
@@ -87,7 +93,7 @@ func (h *hearing) awaitsAlone(load, lent *sim.Moment, id history.ID) bool {
 // onlyLentTheHole reports whether a culprit's log shows that the event which it is said to have skipped was only late.
 func (h *hearing) onlyLentTheHole(f *fault, c *report.Culprit) bool {
 	return f.kind == report.Skipped && c != h.report.Suspect && !h.growing() && len(h.Gaps)+len(h.Expired) == 0 && !h.hidesAGap &&
-		h.arrivalAfter(f.planted, f.planted, *c.ID).late()
+		cmp.Or(h.whole, h.Judge).arrivalAfter(f.planted, f.planted, *c.ID).late()
 }
 
 // holeHasNoSureAge reports whether a lost state may have had a hole for its grace, and may not if its clock stepped or its replica was down.
@@ -99,7 +105,7 @@ func (h *hearing) holeHasNoSureAge() bool {
 				if s.Moment != f.planted && (s.Moment == nil || !isRestore(s.Moment)) {
 					return false
 				}
-				a := h.arrivalAfter(s.Moment, f.planted, room.events[f.event].id)
+				a := room.arrivalAfter(s.Moment, f.planted, room.events[f.event].id)
 				steady := slices.DeleteFunc(a.pauses, func(pause time.Duration) bool { return pause > grace/4 })
 				var sure time.Duration
 				for _, pause := range steady {
