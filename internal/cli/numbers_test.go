@@ -264,6 +264,7 @@ func TestARoundedInputConvictsNobodyThoughItIsShortOrSpent(t *testing.T) {
 	for balance, amounts := range map[string][]string{
 		"78892301.60820516": {"0.77288737", "0.43116883"}, // one sum is stored with 14 digits
 		"89372017.05961678": {"-89372000", "0.31162153"},
+		"91150494.32452104": {"-91150494", "0.64875594"}, // which isn't its double's nearest print
 	} {
 		room := func(miss string) string {
 			return sums("a", balance, amounts, []int{0, 1}, "0") + sums("b", balance, amounts, []int{1, 0}, miss)
@@ -343,5 +344,34 @@ func TestADecimalsLastZeroConvictsNobody(t *testing.T) {
 		c.ask(labelling, 3, "unknown", "rebuild", "r", "a")
 		captureOf(t, room("19.95", "over 19.95"), flags...).ask(labelling, 0, "reproduced", "compare", "r")
 		captureOf(t, room("19", "under"), flags...).ask(labelling, 1, "differs", "compare", "r")
+	}
+}
+
+func TestAPlainFaultIsTakenForNoRoundingOrScale(t *testing.T) {
+	event := func(payload, before, after string) string {
+		return fmt.Sprintf(`{"room":"r","replica":"a","restore":{"cut":{},"state":%[2]s}}`+"\n"+
+			`{"room":"r","replica":"a","id":"u:1","payload":%[1]s,"before":%[2]s,"after":%[3]s}`+"\n", payload, before, after)
+	}
+	cents := reducer.Func("cents", func(event reducer.Event, state reducer.State) error {
+		var payment struct{ N json.Number }
+		if err := json.Unmarshal(event.Payload, &payment); err != nil {
+			return err
+		}
+		held, amount := Must(strconv.ParseFloat(string(state.Get("k")), 64)), Must(payment.N.Float64())
+		state.Set("k", fmt.Appendf(nil, "%.2f", held+amount))
+		if state.Get("note") != nil {
+			state.Set("note", fmt.Appendf(nil, `"paid %s"`, payment.N))
+		}
+		return nil
+	})
+	for _, lines := range []string{
+		event(`{"n":0.2}`, `{"k":0.1,"note":null}`, `{"k":0.30000000000000004,"note":null}`),
+		event(`{"at":1799999999123456.5,"n":1.25}`, `{"k":10.5,"note":null}`, `{"k":10.5,"note":null}`),
+		event(`{"file":"IMG_20270110204500123456.1.jpg","n":25}`, `{"k":10.5,"note":null}`, `{"k":10.5,"note":null}`),
+		event(`{"n":5.25}`, `{"k":1,"note":""}`, `{"k":11.5,"note":"paid 5.25"}`),
+	} {
+		c := captureOf(t, lines)
+		c.ask(cents, 1, "differs", "compare", "r")
+		c.ask(cents, 0, "restore", "rebuild", "r", "a")
 	}
 }

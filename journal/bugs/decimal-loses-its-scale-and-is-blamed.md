@@ -6,8 +6,10 @@
 
 **Cause.** The canonical form drops a fraction's last zeros, and no mark keeps them.
 
-**Fix.** A replay that doesn't give its record is made again with a zero after each fraction. If that changes the outcome, the replay is unknown. With exact decimals the same goes for a replay on inputs that no replica had. To record the scale would have changed a format.
+**Fix.** A replay that doesn't give its record is made again with a zero after each fraction. It is unknown if that changes the outcome, and either that gives the record or the first missed only such zeros in texts. With exact decimals, that event's replay on other inputs is then unknown too. To record the scale would have changed a format.
 
-**Tests.** `TestADecimalsLastZeroConvictsNobody` in `internal/cli`, and the tester's script.
+At first any change of the outcome sufficed. A model tester showed that an amount in a note then excused a total that was plainly wrong.
 
-**Cost.** One more call for each such replay. An event whose outcome goes by the scale convicts nobody by its replay, and can get `agree`, `compare` and `rebuild` refused. Whole states aren't tried so, and one more zero doesn't show every use of a scale.
+**Tests.** `TestADecimalsLastZeroConvictsNobody` and `TestAPlainFaultIsTakenForNoRoundingOrScale` in `internal/cli`, and the testers' two scripts.
+
+**Cost.** One more call for each such replay. An event whose record shows a lost zero can get `agree`, `compare` and `rebuild` refused. Whole states aren't tried so, and one more zero doesn't show every use of a scale. Where a mended replay takes a branch that the replica didn't, a text is made of the stored number.

@@ -6,8 +6,10 @@
 
 **Cause.** `MissesOnlyLastDigits` looked for a long input, but rounding can make one short: `78892302.03937399` is stored as `78892302.039374`. And its tolerance went by the outcome, so a withdrawal of most of a balance lay outside it. `rebuild` asked only about a wrong replay, and one that may be the recorded double counts as unknown.
 
-**Fix.** An input may have been rounded if its double has another print of 16 or 17 digits. The tolerance goes by the largest such input too. `rebuild` refuses the unknown replay as well.
+**A first fix was too wide.** It allowed an error by the largest input that has a longer print, which nearly every decimal has. A model tester showed that an unread timestamp then excused a dropped amount, and that `0.1 + 0.2` could no longer be told from `0.3`. Those rooms were refused.
 
-**Tests.** `TestARoundedInputConvictsNobodyThoughItIsShortOrSpent` and `TestRebuildChangesNoLastDigitThatMayBeOneDouble` in `internal/cli`, and the tester's two scripts.
+**Fix.** A replay that misses by little is made again with the decimals of 16 or 17 digits that would have been stored as its inputs are. It convicts nobody if one of those gives the record. A reducer of doubles reads them all alike, so its faults are named. `rebuild` refuses the unknown replay as well.
 
-**Cost.** A fault of a few units in a double's last place, which only a replay shows, is now `undecided` also where the inputs are short, such as `0.1`. An error that the reducer multiplies after a subtraction can still lie outside the tolerance.
+**Tests.** `TestARoundedInputConvictsNobodyThoughItIsShortOrSpent`, `TestRebuildChangesNoLastDigitThatMayBeOneDouble` and `TestAPlainFaultIsTakenForNoRoundingOrScale` in `internal/cli`, and the testers' four scripts.
+
+**Cost.** Up to two more replays for each fraction among such a record's inputs, and for each two of them if they are few. So an outcome that rests on three rounded inputs at once is excused only by the older tolerance, beside a long input.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -64,59 +65,99 @@ func (r *Replayer) MissesOnlyLastDigits(e *timeline.Entry) (bool, error) {
 	if e.HasExactDecimals() {
 		return false, nil
 	}
-	rounded := roundedInputs(e)
-	if rounded.largest == 0 && !rounded.long && !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return MayBeRounded(c.After) }) {
+	const longDecimal = len("12345678901234.5")
+	inputs, largest, hasLongInput := fractionsIn(e), 0.0, false
+	for _, n := range inputs {
+		f, _ := strconv.ParseFloat(n, 64)
+		largest, hasLongInput = max(largest, math.Abs(f)), hasLongInput || len(n) >= longDecimal
+	}
+	if len(inputs) == 0 && !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return MayBeRounded(c.After) }) {
 		return false, nil
 	}
 	verdict, after, err := r.Check(e)
-	if verdict == Wrong && MayDifferInPrint(e, after) {
-		return true, err
+	missesBy := func(near func(m, n float64) bool) bool {
+		return slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool {
+			return v.Status != Rejected && equalButForNumbers(v.Seen, c.After, near)
+		})
 	}
-	return verdict == Wrong && slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool {
-		return v.Status != Rejected && equalButForNumbers(v.Seen, c.After, rounded.explains)
-	}), err
+	switch {
+	case verdict != Wrong || err != nil:
+		return false, err
+	case MayDifferInPrint(e, after), hasLongInput && missesBy(isNear):
+		return true, nil
+	}
+	// Rounding may have made an input short, and a subtraction keeps its error however small the result. Only a replay tells that from a fault.
+	const mostError = 1e-12
+	return missesBy(func(m, n float64) bool { return math.Abs(m-n) <= mostError*max(largest, math.Abs(m)) }) && r.fitsUnrounded(e, inputs), nil
 }
 
-// rounding is what a recorder may have taken from an event's inputs.
-type rounding struct {
-	largest float64 // of those that may have been rounded
-	long    bool    // one has about all of a double's digits
-}
+var textOrNumeral = regexp.MustCompile(quoted.String() + "|" + numeral.String())
 
-func roundedInputs(e *timeline.Entry) (r rounding) {
-	const longDecimal = len("12345678901234.5")
-	note := func(value []byte) {
-		for _, n := range numeral.FindAll(value, -1) {
-			if !bytes.Contains(n, []byte(".")) {
-				continue
-			}
-			f, _ := strconv.ParseFloat(string(n), 64)
-			if long := len(n) >= longDecimal; long || hasALongerPrint(f) {
-				r.largest, r.long = max(r.largest, math.Abs(f)), r.long || long
+// fractionsIn returns each number with a fraction among an event's inputs, once.
+func fractionsIn(e *timeline.Entry) (numbers []string) {
+	values := [][]byte{e.Payload}
+	for _, c := range e.Changes {
+		values = append(values, c.Before)
+	}
+	for _, value := range values {
+		for _, n := range textOrNumeral.FindAll(value, -1) {
+			if n[0] != '"' && bytes.Contains(n, []byte(".")) {
+				numbers = append(numbers, string(n))
 			}
 		}
 	}
-	note(e.Payload)
-	for _, c := range e.Changes {
-		note(c.Before)
-	}
-	return r
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
-// hasALongerPrint reports whether a double's 16 or 17 digits are another decimal than its shortest form, as which that is stored.
-func hasALongerPrint(f float64) bool {
-	digits := func(precision int) string {
-		mantissa, _, _ := strings.Cut(strconv.FormatFloat(f, 'e', precision, 64), "e")
-		return strings.TrimRight(mantissa, "0.")
+// fitsUnrounded reports whether the reducer gives a record from decimals that would have been stored as some of its inputs are.
+// It tries them for each input and each two of a few. A reducer of doubles reads them all alike.
+func (r *Replayer) fitsUnrounded(e *timeline.Entry, inputs []string) bool {
+	type change struct{ stored, given string }
+	var changes []change
+	for _, n := range inputs {
+		for _, given := range longerPrints(n) {
+			changes = append(changes, change{n, given})
+		}
 	}
-	return digits(15) != digits(-1) || digits(16) != digits(-1)
+	fits := func(x, y change) bool {
+		spell := func(_ string, value []byte) []byte {
+			return textOrNumeral.ReplaceAllFunc(value, func(n []byte) []byte {
+				for _, c := range []change{x, y} {
+					if string(n) == c.stored {
+						return []byte(c.given)
+					}
+				}
+				return n
+			})
+		}
+		result, _, err := r.runSpelt(Result{Record: e, Before: Before(e)}, spell("", e.Payload), spell)
+		return err == nil && result.After != nil && result.onItsKeys() == Right // one that fails takes no such decimals
+	}
+	const few = 12
+	for i, x := range changes {
+		if fits(x, x) || len(changes) <= few && slices.ContainsFunc(changes[:i], func(y change) bool { return y.stored != x.stored && fits(x, y) }) {
+			return true
+		}
+	}
+	return false
 }
 
-// explains reports whether two outcomes may differ by it. A subtraction keeps an input's error, however small its result.
-func (r rounding) explains(m, n float64) bool {
-	const lastPlaces = 1e-15 // a few units in a double's last
-	whole := m == math.Trunc(m) && n == math.Trunc(n)
-	return r.long && isNear(m, n) || r.largest > 0 && !whole && math.Abs(m-n) <= lastPlaces*max(r.largest, math.Abs(m))
+// longerPrints returns the other decimals of 16 or 17 digits that a recorder stores as some number. It allows a printer some slack, so two may.
+func longerPrints(stored string) (prints []string) {
+	f, _ := strconv.ParseFloat(stored, 64)
+	for places := 15; places <= 16; places++ {
+		mantissa, power, _ := strings.Cut(strconv.FormatFloat(f, 'e', places, 64), "e")
+		nearest, _ := strconv.ParseInt(strings.Replace(mantissa, ".", "", 1), 10, 64)
+		exponent, _ := strconv.Atoi(power)
+		for digits := nearest - 1; digits <= nearest+1; digits++ {
+			given, _ := canon.Exact.Append(nil, fmt.Appendf(nil, "%de%d", digits, exponent-places))
+			if rounded, err := canon.Usual.Append(nil, given); err == nil && string(rounded) == stored && string(given) != stored && !slices.Contains(prints, string(given)) {
+				prints = append(prints, string(given))
+			}
+		}
+	}
+	return prints
 }
 
 var numeral = regexp.MustCompile(`-?\d+(\.\d+)?([eE][-+]?\d+)?`)

@@ -48,12 +48,18 @@ func (r *Replayer) runInAnySpelling(asked Result) (Result, error) {
 	if err != nil || isOwn && plain.onItsKeys() == Right {
 		return plain, err
 	}
-	// No record keeps a fraction's last zeros, which a decimal type does.
+	// No record keeps a fraction's last zeros, which a decimal type does. Only the record's own outcome can show that it had any.
 	withZeros := func(key string, value []byte) []byte { return padFractions(withFloats(key, value)) }
 	if isOwn || record.HasExactDecimals() {
 		if padded, wasRun, failure := r.runSpelt(asked, padFractions(written.Payload), withZeros); wasRun && failure == nil && departsFrom(padded, plain) {
-			asked.FitsAnotherSpelling = isOwn && padded.onItsKeys() == Right
-			return asked.failed(Unsure), nil
+			if isOwn && (padded.onItsKeys() == Right || missesOnlyZeros(plain)) {
+				asked.FitsAnotherSpelling = true
+				return asked.failed(Unsure), nil
+			} else if !isOwn {
+				if own, err := r.Run(record, Before(record)); own.FitsAnotherSpelling || err != nil {
+					return asked.failed(Unsure), err
+				}
+			}
 		}
 	}
 	if isCommand := plain.said.ordered; !isOwn && isCommand {
@@ -86,6 +92,15 @@ func padFractions(value []byte) []byte {
 			return found
 		}
 		return append(slices.Clip(found), '0')
+	})
+}
+
+var lastZeros = regexp.MustCompile(`(\.\d*[1-9])0+\b|\.0+\b`)
+
+// missesOnlyZeros reports whether a replay gives its record, but for the last zeros of fractions in texts.
+func missesOnlyZeros(x Result) bool {
+	return x.Status == Sure && slices.EqualFunc(x.After, x.Record.Changes, func(v Value, c history.Change) bool {
+		return bytes.Equal(lastZeros.ReplaceAll(v.Seen, []byte("$1")), lastZeros.ReplaceAll(c.After, []byte("$1")))
 	})
 }
 
