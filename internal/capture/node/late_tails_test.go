@@ -95,6 +95,7 @@ func (r *rig) giveAgain(to int, letter string) {
 	old := r.recorder("old")
 	r.save(old, "r", 1, 10, "x")
 	r.awaitWhole()
+	r.save(old, "other", 1, 1, "x") // an idle pump would send the first records at once, and hold the rest until those are saved
 	r.cut("n0", "n1", "n2", "recorder")
 	r.cut("old", "n1", "n2")
 	give(old, "r", 11, 20, "y")
