@@ -121,6 +121,17 @@ The last two share a premise: that a restore with no `from` isn't a faithful cop
 
 Before those two, 16,100 rooms from seed 250000001 had three failures, so there is no sign that the rate has fallen. Two are below. In the third a landing's audit failed on where a healed incident was last apart, and its seed wasn't kept.
 
+Later, 36,515 rooms from seed 300000001, in six aspects, had one wrong answer and 289 misses. That is too few to show a fall.
+
+Rooms in which a hole is lent, and replicas are then resynced and rolled back, fail far more often:
+
+| Seeds from | Rooms, in four aspects | Rejected | Misses |
+| --- | --- | --- | --- |
+| 1000001, before the fixes in their table | 15,129 | 32 | 834 |
+| 2000001, after them, and with a judge that is stricter under `--until` | 15,165 | 35 | 781 |
+
+So that rate hasn't been seen to fall either. Eight of the 35 are of the kind that 2000408 has, which the first run didn't show. Of the others that were read, most have no `from`, and a loader that may as well be its lender's move. The judge has no twin rooms for those, so it isn't known how many are really wrong.
+
 ## Open
 
 `TestOpenSpecimens` has these.
@@ -132,6 +143,8 @@ Before those two, 16,100 rooms from seed 250000001 had three failures, so there 
 | 250000236, 250000383 | A page of two equal states names a drift on no replica at a load, which faithfully copied a drift that the other state has too. Only a third lineage shows that. Doubting it where a snapshot has rival sources changed nothing, since these have none. It would take a pass over the whole room for each page about a bad load. |
 | 300000477 | A skip has healed, though a closed log that has wholly expired had loaded it. That is [a bug of its own](closed-faulty-replica-expires-into-agree.md). |
 | 1001179, 1001670, lent holes | Cuts list no holes, and the skipper's first records or the loader's restore have expired. The loader is named, or it passes for one that is behind. |
+| 2001005, lent holes | A replica lends a hole to one that gets the event, and then resyncs from that. The loader passes for its move, so a skip that has healed gets `agree`. |
+| 2000408, lent holes | Just past `--until`, a replica loads a hole that was only late on its lender. The range agrees. |
 | 3, merged | A snapshot with no `from` brings a late parent, and the replica then applies an event again. The listed skip's healing is unknown, so a healthy room's alert fires. `MayLiveOn` clears such a snapshot only by its source, or by a peer that ends equal to it. The specimen has neither, since no other log holds one of its events. |
 
 In the first row no count is right in every past, since a log with no opening restore may have had those events or not. The report would have to say "at least".
