@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strconv"
@@ -53,4 +54,37 @@ func (r *Record) MarkPadding(id string) {
 		r.MarkExactDecimals()
 	}
 	r.markFloats(floats)
+}
+
+// WithStoredPadding is for a record of v0.6, which marked no padding. If the event has newly stored its own id,
+// and only with zeros before the number, it returns a copy with that mark. Otherwise it returns the record itself.
+func (r *Record) WithStoredPadding() *Record {
+	for i := range r.Changes {
+		c := &r.Changes[i]
+		if !bytes.Contains(c.After, []byte(":0")) {
+			continue
+		}
+		id := paddedIn(c.After, r.ID)
+		if id == "" || id == paddedIn(c.Before, r.ID) || bytes.Contains(c.After, []byte(`"`+r.ID.String()+`"`)) || bytes.Contains(r.Payload, []byte(id)) {
+			continue
+		}
+		marked := *r
+		marked.MarkPadding(id)
+		return &marked
+	}
+	return r
+}
+
+// paddedIn returns the first text in a JSON value that is an id with zeros before its number, or nothing.
+func paddedIn(value []byte, id ID) string {
+	origin, number := []byte(`"`+id.Origin+":0"), strconv.FormatUint(id.Seq, 10)
+	for {
+		_, rest, found := bytes.Cut(value, origin)
+		if !found {
+			return ""
+		}
+		if value = bytes.TrimLeft(rest, "0"); bytes.HasPrefix(value, []byte(number+`"`)) {
+			return id.Padded(1 + len(rest) - len(value) + len(number))
+		}
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
 )
 
 // signing is a line of an event that stores its own id.
@@ -31,4 +33,17 @@ func TestALineThatWasSavedWithNoMarkOfItsPaddingIsTheSameWhenGivenAgain(t *testi
 		c.run(order[1], 0, "", "record")
 		c.run("", 0, `"id":"kim:1"`, "cat", "r", "a")
 	}
+}
+
+func TestARecordWithNoMarkIsReplayedWithThePaddedIDThatItStores(t *testing.T) {
+	const signs = `sed -u 's/^{"id":\("[^"]*"\).*/{"after":{"by":\1}}/'`
+	c := captureOf(t, signing("a", "kim:1", "kim:0001")+signing("b", "kim:0001", "kim:0001")) // a's is as v0.6 saved it
+	c.run("", 0, "reproduced", "compare", "--reducer-cmd", signs)
+}
+
+func TestARecordWithNoMarkThatOnlyComparesItsPaddedIDIsReproduced(t *testing.T) {
+	OpenBug(t, "padded-id-of-an-old-record-is-replayed-plain")
+	const knowsPadding = `sed -u 's/^{"id":"kim:0.*/{"after":{"by":"padded"}}/; s/^{"id".*/{"after":{"by":"plain"}}/'`
+	c := captureOf(t, signing("a", "kim:1", "padded")+signing("b", "kim:0001", "padded"))
+	c.run("", 0, "reproduced", "compare", "--reducer-cmd", knowsPadding)
 }
