@@ -239,7 +239,7 @@ func TestRebuildSetsNoExactLoadAsideForARoundedDecimal(t *testing.T) {
 
 func TestRebuildStillLeavesOutADriftOfShortNumbersWhereDecimalsBecomeExact(t *testing.T) {
 	c := captureOf(t, `{"room":"r","replica":"a","restore":{"cut":{},"state":{"k":1.5}}}`+"\n")
-	c.run(`{"room":"r","replica":"a","check":{"cut":{},"state":{"k":2.5}}}`+"\n", 0, "saved", "record", "--exact-decimals")
+	c.run(`{"room":"r","replica":"a","check":{"cut":{},"state":{"k":[2.5,1799613659123456]}}}`+"\n", 0, "saved", "record", "--exact-decimals")
 	c.ask(ledger{}, 0, `{"k":1.5}`, "rebuild", "r", "a")
 }
 

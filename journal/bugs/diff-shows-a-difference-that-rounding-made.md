@@ -10,4 +10,6 @@
 
 **Cost.** One search of those replays' inputs for numbers. Doubles that really differ in their last digits are refused too, if either side needs a replay.
 
+**A bug of that fix.** A model tester showed that a fractional timestamp in the value hid a real difference of 0.0015 in the sum beside it. The largest decimal is now kept by the name of its field (`TestOnlyAFieldsOwnRoundingExplainsItsDifference`).
+
 **Test.** `TestDiffShowsNoDifferenceThatRoundingMayHaveMade` in `internal/cli` failed without the fix. The script passes.

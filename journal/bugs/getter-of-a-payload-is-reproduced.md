@@ -10,4 +10,6 @@
 
 **Cost.** Eight bytes of the build for each shape and hidden name. An event that reads a payload's getter, or calls its method, is no longer confirmed.
 
+**A bug of that fix.** A model tester showed that a `Buffer` or nine getters used up the eight hidden names, so an optional field got a healthy room refused. A payload may now name 64, and a `Buffer` only its length.
+
 **Test.** "a fix that reads a getter of the payload ...", in `integrations/node/test/polls.test.ts`, failed without the fix. The script passes.

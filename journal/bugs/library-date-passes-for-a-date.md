@@ -6,8 +6,10 @@
 
 **Cause.** Any instance whose JSON looks like a `Date`'s was marked as one. The replay tried a text and a `Date`. Neither has a `weekday`, so both ended alike.
 
-**Fix.** Only a plain `Date` is just a date. Any other such instance is also an instance that is recorded as a text, so a look for a member that texts lack is noted.
+**Fix.** A log notes the fields that have held such a date, and an event those of its payload. A replay that asks one for a member which neither a text nor a `Date` has confirms nothing.
 
-**Cost.** Events that call such a date's methods are marked `(with classes)` too, and aren't confirmed.
+**Tried.** The first fix took them for instances like any other. A model tester showed that this refused healthy rooms which only call `toISOString`, and that moment's own `toJSON` tripped the watch for conversions, so an unread date hid a plain fault.
+
+**Cost.** Eight bytes of each event's build for each such field, and one more run of each replay in such a log.
 
 **Test.** "a healthy room doesn't differ for a library's date", and "for a kind of Date", in `integrations/node/test/lanes.test.ts`, failed without the fix. The script passes.

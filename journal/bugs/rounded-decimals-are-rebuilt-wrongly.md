@@ -14,4 +14,6 @@
 
 That costs a refusal where a long number really drifted at such a change of rule.
 
+A model tester then showed refusals in a room with no fraction at all. The long number must now have a fraction or pass 64 bits, and a hash counts only once some value has had a point.
+
 **Test.** `TestAReplayOnDecimalsThatMayBeRoundedIsNeitherADifferenceNorAState` and `TestRebuildSetsNoExactLoadAsideForARoundedDecimal` in `internal/cli` failed without the fixes. The second replaces a test that was expected to fail, and asked for the exact balance with no `--since`.

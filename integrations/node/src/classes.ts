@@ -1,7 +1,7 @@
 import { isComputed } from "./computed.js";
-import { computedWord, hiddenWord, instanceAt, instancesWord, logInstanceAt, logInstancesWord, plainKeysWord, wordAt } from "./form.js";
+import { computedWord, hiddenWord, instanceAt, instancesWord, libraryDateWord, logInstanceAt, logInstancesWord, plainKeysWord, wordAt } from "./form.js";
 import { eachValue, replace, type Inputs } from "./inputs.js";
-import { isOnlyDate, passForPlain } from "./json.js";
+import { isDateText, isOnlyDate, passForPlain } from "./json.js";
 import { isBranch } from "./layout.js";
 
 /** Is told of each look during a run. */
@@ -57,6 +57,7 @@ export function looksForClass(form: string[], run: Run): boolean {
  * that very build, so then only a member counts that some instance has hidden from its JSON, or one whose lack breaks the run off, as a method's does.
  */
 export function needsClass(form: string[], keysGiven: number, run: Run<{ error: unknown } | undefined>): boolean {
+  if (needsLibraryDate(form, run)) return true;
   const words = new Set(form.filter((word) => word.startsWith(logInstancesWord)));
   if (words.size === 0 || form.includes(plainKeysWord(keysGiven))) return false;
   const isWatched = (value: unknown, field: string) => (isObject(value) && words.has(logInstancesWord)) || words.has(logInstanceAt(value, field));
@@ -68,6 +69,12 @@ export function needsClass(form: string[], keysGiven: number, run: Run<{ error: 
     return form.includes(hiddenWord) || form.includes(wordAt(hiddenWord, name));
   };
   return looksAt(isHidden, isWatched, (disguise) => (seen.typeError = run(disguise)?.error instanceof TypeError)) || (seen.lack && seen.typeError);
+}
+
+/** A library's date is replayed as a text and as a `Date`. This is for a member that neither has. */
+function needsLibraryDate(form: string[], run: Run): boolean {
+  const isSuch = (value: unknown, field: string) => isDateText(value) && (form.includes(libraryDateWord) || form.includes(wordAt(libraryDateWord, field)));
+  return form.some((word) => word.startsWith(libraryDateWord)) && looksAt((name) => !(name in Date.prototype || name in String.prototype), isSuch, run);
 }
 
 /** Reports whether a replay was given a value like one that the log has held computed, in a key that its record may not have marked. */
@@ -109,17 +116,24 @@ function fieldsOf(holder: object, isWanted: (name: string) => boolean = () => tr
 /** A log that has had more kinds of instances than this is taken to have had any object as one. */
 const maxKinds = 8;
 
+const maxHiddenInPayload = 64;
+
 /** The instances that a log's state has had. Another build may ask for any key, so all values count. */
 export class InstanceKinds {
   readonly #words = new Set<string>();
   #objects = 0;
   readonly #hidden = new Set<string>();
   readonly #computed = new Set<string>();
+  readonly #dates = new Set<string>();
   /** By prototype. */
   readonly #inherited = new Map<object, string[]>();
 
+  /** One payload's words don't pile up as a log's do, so it can name all that its instances hide. */
+  constructor(readonly isOfPayload = false) {}
+
   get form(): string[] {
-    return [...this.#words, ...(this.#computed.size > maxKinds ? [computedWord] : this.#computed)].sort();
+    const orAny = (words: Set<string>, any: string) => (words.size > maxKinds ? [any] : words);
+    return [...this.#words, ...orAny(this.#computed, computedWord), ...orAny(this.#dates, libraryDateWord)].sort();
   }
 
   /** A class may change, so it is read anew for each record. */
@@ -134,7 +148,8 @@ export class InstanceKinds {
     const json = hasOwnForm ? (value as { toJSON(): unknown }).toJSON() : value;
     const computed = isComputed(value, json);
     if (computed && this.#computed.size <= maxKinds) this.#computed.add(computedWord + logInstanceAt(json, field));
-    if (hasOwnForm ? !isOnlyDate(value, json) : !Array.isArray(value) && (computed || !isBranch(value))) {
+    if (isDateText(json) && !isOnlyDate(value, json) && this.#dates.size <= maxKinds) this.#dates.add(wordAt(libraryDateWord, field));
+    if (hasOwnForm ? !isDateText(json) : !Array.isArray(value) && (computed || !isBranch(value))) {
       this.#note(logInstanceAt(json, field), isObject(json));
       this.#noteHidden(value, json);
     }
@@ -144,10 +159,11 @@ export class InstanceKinds {
 
   #noteHidden(instance: object, json: unknown): void {
     if (this.#words.has(hiddenWord)) return; // a Buffer has a name for each byte
+    if (this.isOfPayload && ArrayBuffer.isView(instance)) return void this.#words.add(wordAt(hiddenWord, "length")).add(wordAt(hiddenWord, "byteLength"));
     const isNew = (name: string) => !this.#hidden.has(name) && !Object.hasOwn(Object(json) as object, name);
     for (let holder: object | null = instance; holder && holder !== Object.prototype; holder = Object.getPrototypeOf(holder) as object | null) {
       for (const name of holder === instance ? fieldsOf(holder, isNew) : this.#inheritedFields(holder).filter(isNew)) {
-        if (this.#hidden.size === maxKinds) return void this.#words.add(hiddenWord);
+        if (this.#hidden.size === (this.isOfPayload ? maxHiddenInPayload : maxKinds)) return void this.#words.add(hiddenWord);
         this.#hidden.add(name);
         this.#words.add(wordAt(hiddenWord, name));
       }

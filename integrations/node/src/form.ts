@@ -11,6 +11,7 @@
 //   %3k1p0z        The same for the event's payload.
 //   &1x9k2f        An object with such names has been an instance in some value of this log, or in the payload. A lone & is any value.
 //   &@3k1p0z       Such a field has held one that was recorded as a text, a number or a list.
+//   <3k1p0z        Such a field has held a library's date, which was recorded as a Date is.
 //   ^3k1p0z        Such an instance has had a getter, or a field that its JSON lacks, with such a name. A lone ^ is any name.
 //   *&1x9k2f       Such a value has been computed, as by a getter of its own. A lone * is any value.
 //   !3             With those: the event listed so many keys, and read no instance.
@@ -220,7 +221,7 @@ export function heldTwiceIn(form: string[]): { times: number; isAt: (place: stri
   return times === undefined ? undefined : { times: Number(times), isAt: (place) => hashes.includes(hashOf([place])) };
 }
 
-export const [hiddenWord, computedWord] = ["^", "*"];
+export const [hiddenWord, computedWord, libraryDateWord] = ["^", "*", "<"];
 
 export const plainKeysWord = (keys: number): string => `!${keys}`;
 

@@ -71,8 +71,11 @@ class Day {
   get weekday(): number {
     return 6;
   }
-  toJSON(): string {
+  toISOString(): string {
     return new Date(0).toJSON();
+  }
+  toJSON(): string {
+    return this.toISOString();
   }
 }
 
@@ -94,6 +97,7 @@ const oddities: [string, string | undefined, unknown, number][] = [
   ["an optional field of an instance", "ask for a lock", new (class Card { votes = 0; })(), 0],
   ["a row that is held twice in a clone", "vote in a clone", Array<object>(2).fill({ votes: 0 }), 0],
   ["a library's date", "ask for the weekday", { due: new Day() }, 3],
+  ["a library's date that is used as a Date", "spell the date", { due: new Day() }, 0],
   ["a kind of Date", "ask for the weekday", { due: Object.assign(new (class extends Date {})(0), { weekday: 6 }) }, 3],
   ["a method that a text has too", "subtract", new Amount(100), 3],
   ["a frozen value", "add to a number", Object.freeze({ n: 1 }), 0],

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Log } from "../src/index.js";
 import { computed, vote, type Poll } from "./polls.js";
-import { newRoom } from "./rig.js";
+import { newRoom, openBug } from "./rig.js";
 
 /** Has a replica apply each vote with a build. */
 async function play(name: string, make: () => Poll, builds: (typeof vote)[], order?: { closes?: boolean }) {
@@ -36,6 +36,19 @@ test("a fix that reads a getter of the payload confirms no record of a build tha
   }
   const run = await play("order", () => ({ a: 0, b: 0, open: true, votes: [] }), [(_, state) => void state.get("poll")], new Order());
   assert.deepEqual([run("compare"), run("rebuild", "x")], [3, 3]);
+});
+
+test("an optional field of a payload is confirmed beside a Buffer that isn't read", async () => {
+  class Order {
+    declare closes?: boolean;
+    receipt = Buffer.alloc(20);
+  }
+  assert.equal((await play("receipt", () => ({ a: 0, b: 0, open: true, votes: [] }), [vote], new Order()))("compare"), 0);
+});
+
+test("a fault is found beside a toJSON that only leaves out a cache", openBug("ordinary-tojson-costs-a-conviction"), async () => {
+  const make = () => Object.assign(Object.create({ toJSON: () => ({ a: 0, b: 0, open: true, votes: [], quorum: false }) }) as object, { a: 0, b: 0, open: true, votes: [], quorum: false, cache: 1 });
+  assert.equal((await play("cache", make, [(_, state) => void state.get("poll")]))("compare"), 1);
 });
 
 test("an instance whose toJSON gives just its fields is still replayed", async () => {

@@ -43,10 +43,11 @@ func (c Cut) span() (_ verdict.Span, speaksForOne bool) {
 
 // ReadAt brings a cut's replicas to its events, and reads there. What was read may come with an error that says what it lacks.
 func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.Point) ([]T, error)) (found []T, points []*inspect.Point, err error) {
+	var away []source.Missing
 	readWith := func(replayer *replay.Replayer, room *timeline.Room) (found []T, points []*inspect.Point, err error) {
 		logs, err := FindLogs(room, cut.Replicas...)
 		if err == nil {
-			points, err = inspect.Match(logs, replayer, cut.At...)
+			points, err = inspect.MatchBeside(away, logs, replayer, cut.At...)
 		}
 		if err == nil {
 			found, err = read(points)
@@ -65,15 +66,15 @@ func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.
 	ctx = source.ForQuestion(ctx, a.Waiting)
 	if span, speaksForOne := cut.span(); speaksForOne {
 		err = inspect.ReadCovered(ctx, a.Source, span, func(room *timeline.Room, covered *verdict.Coverage) error {
-			if err := readIn(room); err != nil {
-				return err
-			} else if span.AtItsEnd || len(found) == 0 {
-				return covered.Require()
-			} else if late := covered.MayHaveLateParents(); len(late) > 0 { // a difference stands, whatever else is missing
-				found = nil
-				return inspect.Lacking(late)
+			if away = nil; covered != nil && !span.AtItsEnd {
+				away = covered.MayHaveLateParents()
 			}
-			return nil
+			if err := readIn(room); err != nil || !span.AtItsEnd && len(found) > 0 { // a difference stands, whatever is missing
+				return err
+			} else if len(away) > 0 {
+				return inspect.Lacking(away)
+			}
+			return covered.Require()
 		})
 	} else {
 		err = inspect.Read(ctx, a.Source, cut.Room, func(_ *scope.View, room *timeline.Room) error { return readIn(room) })

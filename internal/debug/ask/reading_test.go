@@ -90,6 +90,15 @@ func TestNoDifferenceRestsOnAYoungHoleOfAMemberThatIsBetweenServers(t *testing.T
 	}
 }
 
+func TestAnotherKeyStillDiffersBesideThatHole(t *testing.T) {
+	room := script.NewRoom("a: p:1 x+1, p:2 k+1, p:3 y+1\nb: p:1 x+1 as x+2, p:3 y+1")
+	asker := &Asker{Source: listing{room.Source(), []string{"a", "b"}}, Reducer: script.Calculator}
+	found, _, err := ReadAt(t.Context(), asker, Cut{Room: "r", Replicas: []string{"a", "b"}}, differences)
+	Check(err)
+	Equal(t, "the differences", len(found), 1)
+	Equal(t, "the key", found[0].Key, "x")
+}
+
 // arriving is a source of live logs, which has one room until a time, and then another.
 type arriving struct {
 	source.Source

@@ -35,6 +35,11 @@ type Point struct {
 // An event that one has skipped is in the cut if its descendants are, or the skip wouldn't show.
 // One that only comes late is not.
 func Match(logs []*timeline.Log, r *replay.Replayer, within ...source.Bound) ([]*Point, error) {
+	return MatchBeside(nil, logs, r, within...)
+}
+
+// MatchBeside is Match, given the ends of some closed logs that have gone on where nothing is saved. Their young holes count as late.
+func MatchBeside(away []source.Missing, logs []*timeline.Log, r *replay.Replayer, within ...source.Bound) ([]*Point, error) {
 	if len(within) == 0 {
 		_, until := scope.Defaults(logs[0].Room.Window, source.Bound{}, source.Bound{})
 		within = []source.Bound{until}
@@ -55,7 +60,7 @@ func Match(logs []*timeline.Log, r *replay.Replayer, within ...source.Bound) ([]
 	if err != nil {
 		return nil, err
 	}
-	points, err := matchWithin(ranges, logs, r, within)
+	points, err := matchWithin(ranges, logs, r, within, away)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +95,7 @@ func notesWithin(ranges []*scope.Range, replica string) ([]string, error) {
 }
 
 // matchWithin is Match, given the range of each bound.
-func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer, within []source.Bound) ([]*Point, error) {
+func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer, within []source.Bound, away []source.Missing) ([]*Point, error) {
 	forest, err := ranges[0].Lineages()
 	if err != nil {
 		return nil, err
@@ -133,7 +138,8 @@ func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer
 	}
 	sequel, seen := &scope.Sequel{Forest: forest}, time.Now()
 	for i := 0; i < len(logs) && len(logs) > 1; i++ {
-		if cut, err = withoutLate(cut, sequel, logs[i], ends[i], seen); err != nil {
+		isAway := slices.ContainsFunc(away, func(m source.Missing) bool { return m.Replica == logs[i].Replica })
+		if cut, err = withoutLate(cut, sequel, logs[i], ends[i], seen, isAway); err != nil {
 			return nil, err
 		}
 	}
@@ -147,7 +153,7 @@ func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer
 }
 
 // withoutLate takes from a cut the events that a log lacks at a position, and goes on to apply.
-func withoutLate(cut *history.Cut, sequel *scope.Sequel, log *timeline.Log, pos history.Pos, seen time.Time) (*history.Cut, error) {
+func withoutLate(cut *history.Cut, sequel *scope.Sequel, log *timeline.Log, pos history.Pos, seen time.Time, isAway bool) (*history.Cut, error) {
 	life := sequel.At(history.Place{Replica: log.Replica, Pos: pos})
 	if life == nil {
 		return cut, nil
@@ -167,6 +173,12 @@ func withoutLate(cut *history.Cut, sequel *scope.Sequel, log *timeline.Log, pos 
 	}
 	cut = cut.Without(late).Without(lateUnnamed)
 	came, err := scope.AwaitParents(log, cut, seen)
+	if isAway && err == nil {
+		var young *history.Cut
+		if young, err = scope.ClosedInYoungHoles(log); young != nil {
+			came = young
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,10 @@
 package rebuild
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -32,7 +34,17 @@ type drifts struct {
 type rules struct {
 	last         rule
 	isMet, mixed bool // mixed: the state rests on records of two
+	hadPoint     bool // some value may have had a fraction
 }
+
+var digits = regexp.MustCompile(`[\d.]+`)
+
+// mayBeRounded reports whether a value has a long number with a fraction, or one past 64 bits.
+func mayBeRounded(value []byte) bool {
+	return slices.ContainsFunc(digits.FindAll(value, -1), func(n []byte) bool { return replay.MayBeRounded(n) && (hasPoint(n) || len(n) >= 20) })
+}
+
+func hasPoint(value []byte) bool { return bytes.IndexByte(value, '.') >= 0 }
 
 type rule struct {
 	rounding canon.Rounding
@@ -66,8 +78,9 @@ func (d *drifts) take(e *timeline.Entry) bool {
 		}
 		if left, isKnown := d.left[c.Key]; left != history.KeyHash(c.Key, found) && (isKnown || !d.isWhole) {
 			d.note(e, c.Key)
-			d.doubtDigits(e, !d.isWhole && replay.MayBeRounded(found))
+			d.doubtDigits(e, !d.isWhole && mayBeRounded(found))
 		}
+		d.rules.hadPoint = d.rules.hadPoint || hasPoint(c.After)
 		d.set(c.Key, history.KeyHash(c.Key, c.After))
 	}
 	switch {
@@ -82,7 +95,7 @@ func (d *drifts) take(e *timeline.Entry) bool {
 		d.sum, d.rules.mixed = e.Extra.State, false
 	case e.Extra.State != d.sum:
 		d.note(e, "")
-		d.doubtDigits(e, true)
+		d.doubtDigits(e, d.rules.hadPoint)
 		d.sum = e.Extra.State
 	default:
 		d.rules.mixed = false

@@ -182,6 +182,11 @@ func (r *rebuilder) begin() error {
 	if r.root.Attached {
 		r.mayRepeat = map[uint32]bool{}
 	}
+	if k, isKeyed := r.state.(*keyed); isKeyed {
+		for _, value := range k.values {
+			r.drifts.rules.hadPoint = r.drifts.rules.hadPoint || hasPoint(value)
+		}
+	}
 	if log := r.legs[0].Log; r.start.Pos > log.Expired && len(log.Lacks(r.start.Pos, r.start.Pos)) == 0 {
 		first, err := log.At(r.start.Pos)
 		if err != nil {

@@ -24,7 +24,7 @@ type Projected struct {
 	Value
 	recorded []byte // after the last entry fed
 	drifted  bool
-	rounded  float64 // the largest number that may be rounded, among the values that its replays were given
+	rounded  largest // among the values that its replays were given
 }
 
 // Project starts a projection.

@@ -66,13 +66,16 @@ func settle(l *timeline.Log, events *history.Cut, seen time.Time, loadedToo bool
 	}
 }
 
-// ClosedInYoungHole reports whether a log has no writer, and may end before a hole had lasted. A run that no node knows may have filled that.
-func ClosedInYoungHole(l *timeline.Log) bool {
+// ClosedInYoungHoles returns the holes that a log with no writer has opened, if it ends before they had lasted, or nil. A run that no node knows may have filled them.
+func ClosedInYoungHoles(l *timeline.Log) (*history.Cut, error) {
 	if !l.Unwritten() {
-		return false
+		return nil, nil
 	}
-	_, _, left, err := youngHoles(l, nil, true)
-	return left > 0 || err != nil
+	holes, _, left, err := youngHoles(l, nil, false)
+	if left <= 0 {
+		return nil, err
+	}
+	return holes, err
 }
 
 // Overdue returns the holes of an export's log that were seen to outlast their Grace while the file was made.

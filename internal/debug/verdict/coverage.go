@@ -129,8 +129,10 @@ func (c *Coverage) Require() error {
 func (c *Coverage) MayHaveLateParents() (ends []source.Missing) {
 	_, hasRecorders := c.in.src.(source.RollCaller)
 	for _, l := range c.Logs {
-		if hasRecorders && l.Part != nil && l.Part.Open && c.Roster.ListerOf(l.Replica) != nil && scope.ClosedInYoungHole(l.Log) {
-			ends = append(ends, scope.UnflushedFrom(l.Replica, l.End+1))
+		if hasRecorders && l.Part != nil && l.Part.Open && c.Roster.ListerOf(l.Replica) != nil {
+			if holes, err := scope.ClosedInYoungHoles(l.Log); holes != nil || err != nil {
+				ends = append(ends, scope.UnflushedFrom(l.Replica, l.End+1))
+			}
 		}
 	}
 	return ends
