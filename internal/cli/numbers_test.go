@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -374,4 +375,32 @@ func TestAPlainFaultIsTakenForNoRoundingOrScale(t *testing.T) {
 		c.ask(cents, 1, "differs", "compare", "r")
 		c.ask(cents, 0, "restore", "rebuild", "r", "a")
 	}
+}
+
+func TestOpenBugTwoAmountsWithCommasConvictNobody(t *testing.T) {
+	OpenBug(t, "decimal-loses-its-scale-and-is-blamed")
+	labelling := reducer.Func("labelling", func(event reducer.Event, state reducer.State) error {
+		state.Set("label", bytes.ReplaceAll(fmt.Appendf(nil, `"%s of %s"`, event.Payload, state.Get("limit")), []byte("."), []byte(",")))
+		return nil
+	})
+	captureOf(t, `{"room":"r","replica":"a","restore":{"cut":{},"state":{"limit":19.90}}}
+{"room":"r","replica":"a","id":"u:1","payload":5.25,"before":{"label":null,"limit":19.90},"after":{"label":"5,25 of 19,90","limit":19.90}}
+`, "--exact-decimals").ask(labelling, 3, "refused", "compare", "r")
+}
+
+func TestAValueOfManyFractionsTakesFewReplays(t *testing.T) {
+	var fractions []string
+	for n := range 500 {
+		fractions = append(fractions, fmt.Sprintf("%d.1", n))
+	}
+	var calls atomic.Int64
+	counting := reducer.Func("counting", func(_ reducer.Event, state reducer.State) error {
+		calls.Add(1)
+		state.Set("sum", []byte("0.3"))
+		return nil
+	})
+	captureOf(t, fmt.Sprintf(`{"room":"r","replica":"a","restore":{"cut":{},"state":{}}}
+{"room":"r","replica":"a","id":"u:1","payload":[%s],"before":{"sum":null},"after":{"sum":0.30000000000000004}}
+`, strings.Join(fractions, ","))).ask(counting, 1, "differs", "compare", "r")
+	Equal(t, "fewer calls than fractions", calls.Load() < 200, true)
 }

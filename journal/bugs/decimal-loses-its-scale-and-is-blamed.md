@@ -1,4 +1,6 @@
-# A decimal lost its scale, and its replica was blamed
+# A decimal lost its scale, and its replica was blamed (open)
+
+Status: fixed in part.
 
 **Found by** a model tester of the readers.
 
@@ -13,3 +15,5 @@ At first any change of the outcome sufficed. A model tester showed that an amoun
 **Tests.** `TestADecimalsLastZeroConvictsNobody` and `TestAPlainFaultIsTakenForNoRoundingOrScale` in `internal/cli`, and the testers' two scripts.
 
 **Cost.** One more call for each such replay. An event whose record shows a lost zero can get `agree`, `compare` and `rebuild` refused. Whole states aren't tried so, and one more zero doesn't show every use of a scale. Where a mended replay takes a branch that the replica didn't, a text is made of the stored number.
+
+**What is open.** A model tester still got `misapplied` and a wrong rebuilt state from a text with two amounts and decimal commas, and from rounding to a stored value's scale. Only a record of the scale would end that. `TestOpenBugTwoAmountsWithCommasConvictNobody` is expected to fail.

@@ -15,6 +15,6 @@ The shortest room of each group was read. No drift that lasted left the list wit
 
 **Cause.** Another replica's snapshot with no `from` arrives before the records that lead to it. The earlier, spoilt load is then doubted, and `bisect` refuses as `undecided` or `earlier`. `listing.followUp` keeps a split that can't be named any more only if it hadn't healed. So this one is gone until those records come, and for good if they never do. Whether its kept incident still gives it a row wasn't tested.
 
-**Why it is open.** No fix was tried. The doubt guards against a false culprit, so the gate would have to prove that the later snapshot can't bear on the earlier load. Listing the drift as unsettled would page for a room that has healed.
+**Why it is open.** No fix was built. The doubt comes from `mayLackRecordsAt`: the later snapshot has no past on record and all the earlier load's events, so an unrecorded replica may be the source of both. That an open log has yet to reach its cut makes that unlikely, but only those records rule it out, and a guess may not clear a doubt. Listing the drift as unsettled would page for a room that has healed.
 
 **Test.** `TestOpenBugAHealedDriftStaysListedBesideASnapshotThatIsAheadOfItsSource`, expected to fail.

@@ -12,4 +12,4 @@
 
 **Tests.** `TestARoundedInputConvictsNobodyThoughItIsShortOrSpent`, `TestRebuildChangesNoLastDigitThatMayBeOneDouble` and `TestAPlainFaultIsTakenForNoRoundingOrScale` in `internal/cli`, and the testers' four scripts.
 
-**Cost.** Up to two more replays for each fraction among such a record's inputs, and for each two of them if they are few. So an outcome that rests on three rounded inputs at once is excused only by the older tolerance, beside a long input.
+**Cost.** Up to two more replays for each fraction among such a record's inputs, and for each two of them if they are few. Past 64 of those, a few replays only ask whether such digits matter to the reducer, and it convicts nobody if they do. With no such bound, a model tester's value of 6,000 fractions took 131 s. So an outcome that rests on three rounded inputs at once is excused only by the older tolerance, beside a long input.

@@ -88,7 +88,7 @@ func (r *Replayer) MissesOnlyLastDigits(e *timeline.Entry) (bool, error) {
 	}
 	// Rounding may have made an input short, and a subtraction keeps its error however small the result. Only a replay tells that from a fault.
 	const mostError = 1e-12
-	return missesBy(func(m, n float64) bool { return math.Abs(m-n) <= mostError*max(largest, math.Abs(m)) }) && r.fitsUnrounded(e, inputs), nil
+	return missesBy(func(m, n float64) bool { return math.Abs(m-n) <= mostError*max(largest, math.Abs(m)) }) && r.fitsUnrounded(e, inputs, after), nil
 }
 
 var textOrNumeral = regexp.MustCompile(quoted.String() + "|" + numeral.String())
@@ -110,31 +110,38 @@ func fractionsIn(e *timeline.Entry) (numbers []string) {
 	return slices.Compact(numbers)
 }
 
-// fitsUnrounded reports whether the reducer gives a record from decimals that would have been stored as some of its inputs are.
-// It tries them for each input and each two of a few. A reducer of doubles reads them all alike.
-func (r *Replayer) fitsUnrounded(e *timeline.Entry, inputs []string) bool {
+// fitsUnrounded reports whether the reducer may give a record from decimals that would have been stored as some of its inputs are.
+// It tries them for each input, and for each two of a few. Of very many it only asks whether they matter: a reducer of doubles reads them all alike.
+func (r *Replayer) fitsUnrounded(e *timeline.Entry, inputs []string, plain []Value) bool {
 	type change struct{ stored, given string }
 	var changes []change
+	var rounds []map[string]string // each input's first print, its second, and so on
 	for _, n := range inputs {
-		for _, given := range longerPrints(n) {
-			changes = append(changes, change{n, given})
+		for i, given := range longerPrints(n) {
+			if i == len(rounds) {
+				rounds = append(rounds, map[string]string{})
+			}
+			changes, rounds[i][n] = append(changes, change{n, given}), given
 		}
 	}
-	fits := func(x, y change) bool {
+	replayWith := func(given map[string]string) (Result, bool) {
 		spell := func(_ string, value []byte) []byte {
-			return textOrNumeral.ReplaceAllFunc(value, func(n []byte) []byte {
-				for _, c := range []change{x, y} {
-					if string(n) == c.stored {
-						return []byte(c.given)
-					}
-				}
-				return n
-			})
+			return textOrNumeral.ReplaceAllFunc(value, func(n []byte) []byte { return []byte(cmp.Or(given[string(n)], string(n))) })
 		}
 		result, _, err := r.runSpelt(Result{Record: e, Before: Before(e)}, spell("", e.Payload), spell)
-		return err == nil && result.After != nil && result.onItsKeys() == Right // one that fails takes no such decimals
+		return result, err == nil && result.After != nil // one that fails takes no such decimals
 	}
-	const few = 12
+	const few, many = 12, 64
+	if len(changes) > many {
+		return slices.ContainsFunc(rounds, func(given map[string]string) bool {
+			result, ran := replayWith(given)
+			return ran && departsFrom(result, Result{After: plain})
+		})
+	}
+	fits := func(x, y change) bool {
+		result, ran := replayWith(map[string]string{x.stored: x.given, y.stored: y.given})
+		return ran && result.onItsKeys() == Right
+	}
 	for i, x := range changes {
 		if fits(x, x) || len(changes) <= few && slices.ContainsFunc(changes[:i], func(y change) bool { return y.stored != x.stored && fits(x, y) }) {
 			return true

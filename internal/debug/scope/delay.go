@@ -57,10 +57,13 @@ func (s *Sequel) Delay(from *lineage.Life, h Hole) (Delay, error) {
 	return mildest, nil
 }
 
-// leavesALogThatGoesOn reports whether a way rests on a move from a name that is used again. That loader is more likely another replica.
+// leavesALogThatGoesOn reports whether a way rests on a move from a name that is used again. That loader is more likely
+// another replica, unless the lender's run ended there.
 func leavesALogThatGoesOn(way []*lineage.Life) bool {
 	for i, life := range way[:len(way)-1] {
-		if way[i+1].Log != life.Log && life.End < life.Log.End {
+		next := way[i+1]
+		closedForANewLog := next.Base == 1 && life.Log.EndsARun(life.End)
+		if next.Log != life.Log && life.End < life.Log.End && !closedForANewLog {
 			return true
 		}
 	}
