@@ -78,6 +78,7 @@ Rooms with [a lent hole](rollback-moves-a-skip-to-its-loader.md) were grouped by
 | 1001274, 1001475 | A loader was named, once the first record of its lender's old hole had expired. | That hole's age is open. |
 | 1000660 | A loader was named, since another loader got the event, and passed for the move of a lender whose log went on. | So is that one's. |
 | 1000890, 1000518 | A skip had healed, though its replica had only loaded the same hole again from another. | Its healing is unknown. |
+| 500057 | Past a gap, a fault lasted though both sides had come to one value, since one had used the key once more. | There too only the culprit's own record shows that it lasts. |
 
 ## The judge's mistakes
 
@@ -132,6 +133,8 @@ Rooms in which a hole is lent, and replicas are then resynced and rolled back, f
 
 So that rate hasn't been seen to fall either. Eight of the 35 are of the kind that 2000408 has, which the first run didn't show. Of the others that were read, most have no `from`, and a loader that may as well be its lender's move. The judge has no twin rooms for those, so it isn't known how many are really wrong.
 
+About 3,500 rooms of 36 scenarios, asked as whole rooms from seed 500000, had three wrong or inconsistent answers and two failed audits of a landing (500046 and 500072 of `a_merge_bug_on_a_board`). So outside the `after_` scenarios the rate may be higher.
+
 ## Open
 
 `TestOpenSpecimens` has these.
@@ -145,6 +148,8 @@ So that rate hasn't been seen to fall either. Eight of the 35 are of the kind th
 | 1001179, 1001670, lent holes | Cuts list no holes, and the skipper's first records or the loader's restore have expired. The loader is named, or it passes for one that is behind. |
 | 2001005, lent holes | A replica lends a hole to one that gets the event, and then resyncs from that. The loader passes for its move, so a skip that has healed gets `agree`. |
 | 2000408, lent holes | Just past `--until`, a replica loads a hole that was only late on its lender. The range agrees. |
+| 500070 | Past expiry, an `order` split is named, as healed, between two events of which one side's outcome depends on an expired event that the other applied later or never. It wasn't traced. |
+| 500020 | A drift's healing is `true` or `null` by the order in which the replicas are named. It wasn't traced. |
 | 3, merged | A snapshot with no `from` brings a late parent, and the replica then applies an event again. The listed skip's healing is unknown, so a healthy room's alert fires. `MayLiveOn` clears such a snapshot only by its source, or by a peer that ends equal to it. The specimen has neither, since no other log holds one of its events. |
 
 In the first row no count is right in every past, since a log with no opening restore may have had those events or not. The report would have to say "at least".

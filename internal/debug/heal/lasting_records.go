@@ -36,10 +36,12 @@ func (h *Healer) keyStaysApart(s finding.Sighting, key string, sides [2]*facts.E
 			return ownRecordShowsHarm
 		}
 	}
-	if !facts.KnownEqual(values[0], values[1]) {
-		// Past a gap the judge sees no match, so the key may have been equal since, or one side may only be further on.
-		unmatched := values[0].Known && values[1].Known && (sides[0].Life.Root().FollowsGap() || sides[1].Life.Root().FollowsGap())
-		return !unmatched || slices.Contains(s.At[:], values[0].At) || slices.Contains(s.At[:], values[1].At)
+	// Past a gap the judge sees no match, so the key may have been equal since, or one side may only be further on.
+	unmatched := values[0].Known && values[1].Known && (sides[0].Life.Root().FollowsGap() || sides[1].Life.Root().FollowsGap())
+	if unmatched && !slices.Contains(s.At[:], values[0].At) && !slices.Contains(s.At[:], values[1].At) {
+		return false
+	} else if !facts.KnownEqual(values[0], values[1]) {
+		return true
 	}
 	return h.lacksWriter(sides[0], values[1]) || h.lacksWriter(sides[1], values[0]) // then they are equal at no match
 }
