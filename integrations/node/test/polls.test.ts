@@ -51,6 +51,22 @@ test("a fault is found beside a toJSON that only leaves out a cache", openBug("o
   assert.equal((await play("cache", make, [(_, state) => void state.get("poll")]))("compare"), 1);
 });
 
+test("a record with no marks, as v0.6's, isn't blamed beside a peer's with them", openBug("unmarked-record-is-blamed-beside-a-marked-one"), async () => {
+  const room = newRoom("upgrade");
+  const asV06: typeof vote = (event, state) => {
+    const poll = state.get("poll") as Poll;
+    state.set("poll", { ...poll, a: poll.a + 1, votes: [...poll.votes, event.payload as string], quorum: poll.a + 1 >= 4, open: poll.a + 1 < 4 });
+  };
+  const first = { a: 2, b: 0, open: true, votes: [], quorum: false };
+  for (const [replica, poll, build, ids] of [["old", first, asV06, ["x:1", "y:1"]], ["new", Object.assign(computed["a getter"]?.() as Poll, { a: 2 }), vote, ["y:1", "x:1"]]] as const) {
+    const state = { poll: poll as Poll };
+    const log = new Log(room.recorder, { room: "upgrade", replica, state: () => state });
+    for (const id of ids) log.apply({ id, payload: "a" }, build);
+  }
+  await room.recorder.close();
+  assert.doesNotMatch(room.verdict("polls.js"), /misapplied/);
+});
+
 test("an instance whose toJSON gives just its fields is still replayed", async () => {
   class Bare {
     a = 0;

@@ -1,0 +1,11 @@
+# A record of v0.6's package is blamed beside one with the new marks (open)
+
+**Found by** a model tester of [the fix that brought it](computed-value-passes-for-its-json.md).
+
+**How it shows.** One replica has v0.6's Node package, and another this release's. They apply two concurrent events in two orders, and one of those changes an object with a getter, or reads a member of a library's date. The healthy room gets `misapplied` on the older replica. Where both records missed alike, it had agreed before that fix.
+
+**Cause.** Only the newer record has the marks, so its replay is a guess, and the older one's is sure and wrong.
+
+**Tried.** Nothing, for lack of time. The judge could give a record the marks of its peer's record of the same event, or convict none whose peer has the same values under a mark. To undo the marks would blame sound replicas in rooms that run only this release.
+
+**Test.** "a record with no marks, as v0.6's, isn't blamed beside a peer's with them", in `integrations/node/test/polls.test.ts`, is expected to fail.
