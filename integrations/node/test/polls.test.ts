@@ -59,7 +59,7 @@ test("a record with no marks, as v0.6's, isn't blamed beside a peer's with them"
   };
   const first = { a: 2, b: 0, open: true, votes: [], quorum: false };
   for (const [replica, poll, build, ids] of [["old", first, asV06, ["x:1", "y:1"]], ["new", Object.assign(computed["a getter"]?.() as Poll, { a: 2 }), vote, ["y:1", "x:1"]]] as const) {
-    const state = { poll: poll as Poll };
+    const state = { poll };
     const log = new Log(room.recorder, { room: "upgrade", replica, state: () => state });
     for (const id of ids) log.apply({ id, payload: "a" }, build);
   }
