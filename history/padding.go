@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"strconv"
@@ -40,51 +39,27 @@ func (id ID) Padded(digits int) string {
 	return fmt.Sprintf("%s:%0*d", id.Origin, digits, id.Seq)
 }
 
+// PaddedWidth returns how many digits the number in an id's text has, if the first is a zero. Otherwise it returns zero.
+func PaddedWidth(id string) int {
+	number := id[strings.LastIndexByte(id, ':')+1:]
+	if !strings.HasPrefix(number, "0") || len(number) > mostIDDigits {
+		return 0
+	}
+	return len(number)
+}
+
 // MarkPadding notes the width of the event's number, if the text that gave its ID has zeros before that.
 // It replaces Extra, and doesn't write into it.
 func (r *Record) MarkPadding(id string) {
-	number := id[len(r.ID.Origin)+1:]
-	if number[0] != '0' || len(number) > mostIDDigits {
+	digits := PaddedWidth(id)
+	if digits == 0 {
 		return
 	}
 	_, floats := cutFloats(r.MarkedBuild())
 	build, isExact := ParseNumberMarks(r.MarkedBuild())
 	build, _ = CutPadding(build)
-	if r.setBuild(build, paddingMark+strconv.Itoa(len(number))+paddingEnd); isExact {
+	if r.setBuild(build, paddingMark+strconv.Itoa(digits)+paddingEnd); isExact {
 		r.MarkExactDecimals()
 	}
 	r.markFloats(floats)
-}
-
-// WithStoredPadding is for a record of v0.6, which marked no padding. If the event has newly stored its own id,
-// and only with zeros before the number, it returns a copy with that mark. Otherwise it returns the record itself.
-func (r *Record) WithStoredPadding() *Record {
-	for i := range r.Changes {
-		c := &r.Changes[i]
-		if !bytes.Contains(c.After, []byte(":0")) {
-			continue
-		}
-		id := paddedIn(c.After, r.ID)
-		if id == "" || id == paddedIn(c.Before, r.ID) || bytes.Contains(c.After, []byte(`"`+r.ID.String()+`"`)) || bytes.Contains(r.Payload, []byte(id)) {
-			continue
-		}
-		marked := *r
-		marked.MarkPadding(id)
-		return &marked
-	}
-	return r
-}
-
-// paddedIn returns the first text in a JSON value that is an id with zeros before its number, or nothing.
-func paddedIn(value []byte, id ID) string {
-	origin, number := []byte(`"`+id.Origin+":0"), strconv.FormatUint(id.Seq, 10)
-	for {
-		_, rest, found := bytes.Cut(value, origin)
-		if !found {
-			return ""
-		}
-		if value = bytes.TrimLeft(rest, "0"); bytes.HasPrefix(value, []byte(number+`"`)) {
-			return id.Padded(1 + len(rest) - len(value) + len(number))
-		}
-	}
 }

@@ -19,6 +19,8 @@ type Event struct {
 	ID      history.ID
 	Payload []byte // canonical JSON, but a zero that was negative is -0.0, as in the keys' values
 	Build   string // the build that applied it on the replica being replayed
+	// IDDigits is the width of the id's number if that was written with zeros before it, and otherwise zero. ID.Padded gives that text.
+	IDDigits int `cbor:",omitempty" json:"-"`
 	// Beyond, if it isn't nil, is for Apply to set if the event writes to a key that wasn't given.
 	// On inputs that no replica had, the outcome then counts as unknown.
 	Beyond *bool `cbor:"-" json:"-"`

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/reducer"
 )
 
 // signing is a line of an event that stores its own id.
@@ -35,15 +37,17 @@ func TestALineThatWasSavedWithNoMarkOfItsPaddingIsTheSameWhenGivenAgain(t *testi
 	}
 }
 
-func TestARecordWithNoMarkIsReplayedWithThePaddedIDThatItStores(t *testing.T) {
+func TestAGoReducerIsGivenABuildWithNoMarkOfPadding(t *testing.T) {
+	signs := reducer.Func("signs", func(event reducer.Event, state reducer.State) error {
+		state.Set("by", []byte(strconv.Quote(event.Build+" "+event.ID.Padded(event.IDDigits))))
+		return nil
+	})
+	captureOf(t, signing("a", "kim:0001", "v1 kim:0001")).ask(signs, 0, "reproduced", "compare")
+}
+
+func TestARecordWithNoMarkOfItsPaddingIsReproducedBesideOneThatHasIt(t *testing.T) {
+	OpenBug(t, "padded-id-of-an-old-record-is-replayed-plain")
 	const signs = `sed -u 's/^{"id":\("[^"]*"\).*/{"after":{"by":\1}}/'`
 	c := captureOf(t, signing("a", "kim:1", "kim:0001")+signing("b", "kim:0001", "kim:0001")) // a's is as v0.6 saved it
 	c.run("", 0, "reproduced", "compare", "--reducer-cmd", signs)
-}
-
-func TestARecordWithNoMarkThatOnlyComparesItsPaddedIDIsReproduced(t *testing.T) {
-	OpenBug(t, "padded-id-of-an-old-record-is-replayed-plain")
-	const knowsPadding = `sed -u 's/^{"id":"kim:0.*/{"after":{"by":"padded"}}/; s/^{"id".*/{"after":{"by":"plain"}}/'`
-	c := captureOf(t, signing("a", "kim:1", "padded")+signing("b", "kim:0001", "padded"))
-	c.run("", 0, "reproduced", "compare", "--reducer-cmd", knowsPadding)
 }

@@ -8,10 +8,8 @@
 
 **Fix.** The parser of lines notes the width as a mark of the record's build, as it does for floats. A reducer command is given the id as it was written, and the build without that mark. To refuse such ids would have lost records that v0.6 takes. A line that v0.6 saved still counts as the same when it is given again.
 
-**Its regression.** A model tester of that fix recorded one replica with v0.6 and one with the fix. Only the second's replays fitted, so the first was blamed, where before both had missed alike. A record with no mark is now replayed with its padded id if it has newly stored that, and not the plain one.
+**Its regressions.** A model tester of that fix found two. A reducer in Go was given the mark as a part of its build; it now gets the width as `IDDigits`. The other [is open](padded-id-of-an-old-record-is-replayed-plain.md): a record of v0.6 has no mark. The fix stays, since that ends with the retention, and the old bug never did.
 
-**What is left.** An event of v0.6 that only compares its padded id, and stores none, is replayed with the plain one. Its record can't tell, and a peer's mark isn't tried.
-
-**Tests.** `TestAReducerCommandIsGivenAnIDAsItWasPadded` in `internal/cli` failed without the fix. So did `TestARecordWithNoMarkIsReplayedWithThePaddedIDThatItStores`. A third guards lines that are given again.
+**Tests.** `TestAReducerCommandIsGivenAnIDAsItWasPadded` in `internal/cli` failed without the fix. The two after it guard lines that are given again, and a Go reducer's build.
 
 **Cost.** About 17 bytes a record before compression, only where ids are padded. It is a new mark in a free text, so no format's layout changes.

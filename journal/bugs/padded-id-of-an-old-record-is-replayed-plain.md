@@ -1,11 +1,11 @@
 # A padded id of an old record is replayed plain (open)
 
-**Found by** reading, after [the fix for padded ids](padded-event-id-blames-a-sound-replica.md).
+**Found by** a model tester of [the fix for padded ids](padded-event-id-blames-a-sound-replica.md).
 
-**How it shows.** A host pads its ids, as in `kim:0003`, and v0.6 recorded an event whose reducer compares that text but doesn't store it. The replay may not give the record, so a sound replica can be blamed, and `compare` can say `differs`.
+**How it shows.** A host pads its ids, as in `kim:0003`, its reducer uses that text, and v0.6 made the record. The replay doesn't give the record, so a sound replica can be blamed, `compare` says `differs`, and `rebuild` has the plain id. **The fix made this likelier** while a room has records of both releases: only the newer replica's replays fit, where before both missed alike.
 
-**Cause.** v0.6 kept only the id's number. The padding is known from a later record's mark, or from an id that the event stores.
+**Cause.** v0.6 kept only the id's number.
 
-**What was tried.** Those two. A third way, to try the width that a peer's record of the same event has, would only help while a room has both releases.
+**What was tried.** d1ecfd36 replayed a record with the padded id that it had stored. That was a guess in a reader, and was undone within minutes: a reducer that pads a plain id itself, for a sort key, got a wrong `rebuild`. It also missed an id inside a longer text. To try a peer's width after a miss is untried.
 
-**Test.** `TestARecordWithNoMarkThatOnlyComparesItsPaddedIDIsReproduced` in `internal/cli`, which is expected to fail.
+**Test.** `TestARecordWithNoMarkOfItsPaddingIsReproducedBesideOneThatHasIt` in `internal/cli`, which is expected to fail.

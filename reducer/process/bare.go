@@ -30,7 +30,7 @@ var errBare = errors.New("malformed bare line")
 func appendBare(b []byte, call *reducer.Call) (_ []byte, ok bool) {
 	event, start := &call.Event, len(b)
 	isWhole := len(call.Keys) > 0 && call.Keys[0].Key == history.WholeKey
-	if isWhole || reachOf(*event) != (reach{}) || strings.HasSuffix(event.Build, history.LateRejectionMark) {
+	if isWhole || event.IDDigits > 0 || reachOf(*event) != (reach{}) || strings.HasSuffix(event.Build, history.LateRejectionMark) {
 		return b, false
 	}
 	b = append(append(append(b, bareStart, separator), event.ID.Origin...), separator)

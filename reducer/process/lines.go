@@ -24,8 +24,7 @@ func appendRequest(line []byte, event reducer.Event, keys []history.Change) []by
 
 // appendEvent leaves the object open.
 func appendEvent(line []byte, event reducer.Event) []byte {
-	_, digits := history.CutPadding(event.Build)
-	line = canon.AppendText(append(line, `{"id":`...), event.ID.Padded(digits))
+	line = canon.AppendText(append(line, `{"id":`...), event.ID.Padded(event.IDDigits))
 	payload := event.Payload
 	// A command that knows nothing of late rejections still gets a payload of its own kind.
 	if event.Caveats().Has(history.RejectedEarlier) && canon.IsObject(payload) && canon.IsObject(canon.Member(payload, "read")) {
@@ -35,7 +34,7 @@ func appendEvent(line []byte, event reducer.Event) []byte {
 }
 
 func endRequest(line []byte, build string) []byte {
-	if build, _ = history.CutPadding(build); build != "" && build != history.DefaultBuild {
+	if build != "" && build != history.DefaultBuild {
 		line = canon.AppendText(append(line, `,"build":`...), build)
 	}
 	return append(line, "}\n"...)

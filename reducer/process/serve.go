@@ -199,9 +199,10 @@ func appendHashes(b []byte, hashes [][]byte) (_ []byte, err error) {
 }
 
 func (f fields) event(build string) (reducer.Event, error) {
-	id, badID := history.ParseID(string(canon.Text(f.id)))
+	text := string(canon.Text(f.id))
+	id, badID := history.ParseID(text)
 	payload, err := canon.Faithful.Value(f.payload)
-	return reducer.Event{ID: id, Payload: payload, Build: build}, cmp.Or(badID, err)
+	return reducer.Event{ID: id, IDDigits: history.PaddedWidth(text), Payload: payload, Build: build}, cmp.Or(badID, err)
 }
 
 // readValue undoes appendValue.

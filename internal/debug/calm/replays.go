@@ -76,7 +76,8 @@ func (r *Replays) RunTogether(with reducer.Reducer) {
 			keys = append(keys, history.Change{Key: c.Key, Before: c.Before, After: c.Before})
 		}
 		build, isExact := history.ParseNumberMarks(cmp.Or(x.build, history.DefaultBuild))
-		calls[i] = reducer.Call{Event: reducer.Event{ID: x.id, Payload: x.payload, Build: build, Exact: isExact}, Keys: slices.Clip(keys[first:])}
+		build, digits := history.CutPadding(build)
+		calls[i] = reducer.Call{Event: reducer.Event{ID: x.id, IDDigits: digits, Payload: x.payload, Build: build, Exact: isExact}, Keys: slices.Clip(keys[first:])}
 		each[i] = &calls[i]
 	}
 	batcher.ApplyAll(each)

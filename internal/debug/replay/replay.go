@@ -398,10 +398,8 @@ func (r *Replayer) apply(event reducer.Event, keys []history.Change) (understood
 
 func eventOf(e *timeline.Entry) reducer.Event {
 	build, isExact := history.ParseNumberMarks(e.MarkedBuild())
-	if _, digits := history.CutPadding(build); digits == 0 {
-		build, _ = history.ParseNumberMarks(e.WithStoredPadding().MarkedBuild())
-	}
-	event := reducer.Event{ID: e.ID, Payload: e.Payload, Build: build, Exact: isExact}
+	build, digits := history.CutPadding(build)
+	event := reducer.Event{ID: e.ID, IDDigits: digits, Payload: e.Payload, Build: build, Exact: isExact}
 	if e.Whole() {
 		event.Payload = e.WithSigns().Payload
 	}
