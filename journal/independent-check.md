@@ -536,3 +536,19 @@ The load was as above, on three cores of a machine with a load average near 100.
 ## After the fixes for restarts and additions in an overload
 
 `overload` and `power` ran once each on the code of 9d070e3f, with the same loads and seeds as their last runs above, two cores for the nodes and two for the rest. The judge found no broken promise in either. `overload` shed 32% at most, and its longest refusal took 14 s. `power` read 4.5 million of its load's records back.
+
+## After the fixes for stalls and unnamed replicas
+
+Each ran once, on four cores of a busy machine, with the schedules, judge, loads and seeds of [level 3](#the-runs). The model that wrote the fixes ran them. None lost a record or gave a wrong answer.
+
+| Commit | Schedule | Time | Broken |
+| --- | --- | --- | --- |
+| 0d0c8e07, before the fixes | `deploys` | 263 s | 0 |
+| d6beeb91 | `each-fault` | 508 s | 0 |
+| f2e7a88b | `deploys` | 269 s | 0 |
+| f2e7a88b | `power` | 305 s | 0 |
+| f2e7a88b | `registry` | 242 s | **6 needless refusals, and 1 late listing** |
+
+The two bugs show only now and then, as the first row does, so it is their tests that show the fixes.
+
+All that `registry` broke was in one room, whose `record` was killed as the first position of one of its five logs was acknowledged. The room was refused until the other killed recorders' spools were sent. That fits [what is left of a known bug](bugs/killed-record-costs-its-rooms-the-registry.md), but the runs' claims weren't kept, so it is inferred. The schedule wasn't run again.

@@ -55,6 +55,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - Once a room's start is out of view, the judge of real states accepts any refusal as `expired` or `earlier`, unless the room is sound or all its faults are plainly in view. [Some narrower allowances](real-states.md#which-allowances-are-still-needed) have no twin rooms either.
 - That allowance and the others are [bounded by forged reports](rooms-with-habits.md#the-judge). Under `--until` a quarter of the forged agreements still pass, and half of the flipped healings. Past expiry most forged refusals do.
 - It doesn't time a hole that an early listing posts.
+- The fault simulation holds an answer about a live room to a count of records. It misses a run that is left out, if as many others came during the question.
 - With its default flags `tools/faultcheck` always has a recorder cut off, so it demands a closed room's verdict during faults only with `--cut-off 0`.
 
 ## From the closing runs

@@ -15,3 +15,5 @@ The schedule then still failed. A server that only its rows tell of was enrolled
 **Cost.** None. A silent recorder of v0.6 that has changed sessions still gets such a room refused.
 
 **Open.** An opening that came out of the spool names no session. `TestOpenBugNorIsOneWhoseOpeningCameOutOfASpool` is expected to fail. Such a run has a row until its spool is sent, so one with no row looks whole. But an heir that places a run anew removes the new one's row at its opening, and heirs of v0.6 always will. So that rule wasn't taken.
+
+The schedule `registry` [can still fail](../independent-check.md#after-the-fixes-for-stalls-and-unnamed-replicas) in a way that fits this.

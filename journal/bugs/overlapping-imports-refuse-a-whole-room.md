@@ -8,4 +8,6 @@
 
 **Not fixed.** Only the records' own times say that the two ended together. Going by those would let a live peer's slow clock give a false `agree`, so it wasn't built. Importing [one after the other](slow-import-refuses-whole-rooms.md) avoids it.
 
+A run could say that it is an import, but its claim's format is frozen. To give it no duration instead would hide a second writer, which is found by that, and `--complete` is also given to live pipes.
+
 **Test.** `TestASlowerImportOutlastsNoMember`, expected to fail.

@@ -12,4 +12,6 @@
 
 But the nodes see just the same if the canary ends, a new server that no node hears writes a row, and a failover loses it. So any rule that agrees after the canary agrees there too, unless the operator has run the `UPDATE` that v0.6 asks for. A fleet that never had a canary runs that risk already, and so does one that seals. The refusal was kept, so that an operator chooses it. Step 7 of the upgrade says so.
 
+Two facts could tell those pasts apart, and were only weighed. A row in an unlogged child of the table would show an old recorder's reading to be of the same life, but needs a new schema and rights. Or the last new recorder could retire its generation, if the next one then loaded nothing until it had reached a node. That would fail loads which the registry is there to allow.
+
 **Tests.** `TestOpenBugACanaryThatEndsLeavesTheOlderFleetItsAnswers` is expected to fail. `TestAnOlderFleetHidesNoRowThatIsLostAfterACanary` is its twin.
