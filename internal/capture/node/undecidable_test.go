@@ -19,11 +19,6 @@ func TestNoReaderCanTellWhatASilentNodeHasExpired(t *testing.T) {
 	var before, heard [2]string
 	for i, secondKeeps := range []bool{false, true} {
 		withCluster(t, 3, func(r *rig) {
-			startUnheard := func(name string) { // so that its stop doesn't count, and it expires later than its peers
-				r.cut(name, r.without(name)...)
-				r.start(name)
-				r.heal()
-			}
 			first, second := r.recorder("first"), r.recorder("second")
 			Must(first.Log("r", "a"))
 			r.flush(first)
@@ -36,12 +31,12 @@ func TestNoReaderCanTellWhatASilentNodeHasExpired(t *testing.T) {
 				r.kill("n2")
 			}
 			if time.Sleep(retention * 7 / 10); secondKeeps {
-				startUnheard("n1")
+				r.start("n1")
 				r.awaitReady("n1")
 				r.kill("n2")
 			}
 			time.Sleep(retention * 7 / 10)
-			startUnheard("n2")
+			r.start("n2")
 			r.awaitWhole()
 			r.cut("reader", map[bool]string{false: "n2", true: "n0"}[secondKeeps])
 			before[i] = r.describe(r.reader, "r")

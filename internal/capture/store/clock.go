@@ -12,15 +12,14 @@ import (
 
 // clock is what retention goes by. It starts out as the wall clock, but then runs
 // steadily, so that a wall clock which leaps can't expire records early. Only the
-// time between two runs has to come from the wall clock, and little of it counts unless others confirm it.
-// That is settled before anything is dated, so to the rest of the store a stop is the same as a pause.
+// time between two runs has to come from the wall clock, and little of it counts.
 type clock struct {
 	began, steady time.Time // at the start: the monotonic clock, and this one
 	lastUsed      time.Time // see Store.LastUsed
 	saved         atomic.Int64
 }
 
-// mostDowntime is the share of the retention that one stop can count for with no witness.
+// mostDowntime is the share of the retention that one stop can count for.
 const mostDowntime = 16
 
 // mostLost is the share of the retention by which a crash can hold the clock back.
@@ -59,7 +58,7 @@ func (s *Store) startClock() error {
 	if s.options.Clock != nil {
 		s.clock.steady = s.options.Clock()
 	} else if saved != nil {
-		s.clock.steady = steady.Add(s.downtime(wall.Sub(s.clock.lastUsed)))
+		s.clock.steady = steady.Add(min(max(wall.Sub(s.clock.lastUsed), 0), s.options.Retention/mostDowntime))
 	} else if err == nil {
 		err = s.resumeFromBlocks()
 	}
@@ -67,15 +66,6 @@ func (s *Store) startClock() error {
 		return err
 	}
 	return s.saveClock()
-}
-
-// downtime returns how much counts of the wall clock's time since the last reading.
-func (s *Store) downtime(byWall time.Duration) time.Duration {
-	most := s.options.Retention / mostDowntime
-	if byWall > most && s.options.Stopped != nil {
-		most = max(most, s.options.Stopped(s))
-	}
-	return min(max(byWall, 0), most)
 }
 
 // resumeFromBlocks is for an index that has lost its reading. The wall clock may
