@@ -34,6 +34,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - One run in the middle of an upgrade gave four passing refusals as `chain`.
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
 - On a badly overloaded machine, one of six nodes that was killed for a second took 100 s to be ready.
+- Some tests of `internal/capture/node` take it that records which can't be saved leave in one pack. An idle pump may send the first ones alone, and hold the rest. That failed one test once, which is mended. With a `synctest.Wait` after `give`'s first record these fail too, though none was seen to without it: those of `leaveOneCopy`, `TestASealThatASparesRecordsUndoIsListedAgain`, `TestALogThatCannotBeSavedLeavesTheOthersTheirVerdicts` and `TestReadersCountZonesOnlyOnceOlderSpillsAreHome`. `TestANewRunBuildsOnlyOnRecordsThatTwoZonesHold` then hangs. A save just before the cut mends that, since the pump then waits for its next round.
 
 ## Connectors
 

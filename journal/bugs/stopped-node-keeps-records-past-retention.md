@@ -16,7 +16,9 @@
 
 The first two were mended before the third was found. Records that stay too long are the lesser harm.
 
-**For another try.** Never date replayed records before a skip. Or move no clock, and take a floor that all the other homes have, though that frees no file. These were weighed since, and not built:
+**Tried again, and undone too** (b70fc5a2). The stop was settled before the store dated anything, with no notes. A starting node asked its peers for how long they hadn't heard it, and counted the least of that and the wall clock's time. It left out the peers that its last life had gone on without. That ended the bug for all but a killed node's last minute, and none of the three ways above was left. A model tester then had it [delete records early](cut-off-life-was-counted-again-as-a-stop.md) in a fourth.
+
+**For another try.** Store with the clock's reading when each peer last called, so that a silence can be held against it. Never date replayed records before a skip. Or move no clock, and take a floor that all the other homes have, though that frees no file. These were weighed since, and not built:
 
 - Counting the stop only for the files from before it would age the copies that the node then fetches, which are dated by their ages.
 - Skipping the clock at the start, and holding expiry back until a peer confirms the stop, dates everything rightly. But the ages that it gives its peers, the marks' lapse and a rebuilt index would each have to allow for a skip that was false.
