@@ -28,4 +28,6 @@ A recorder could instead call with no echo while its pump is busy. That helps on
 
 **Cost.** The nodes can't tell a stall from a freeze or a cut. So in the first 10 s of those, a question that the silence refuses now waits out those seconds, where it took 2 or 3. Later ones are refused at once, as before. `TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers` is unchanged, but its 3 s now hold only because its frozen recorder has never vouched.
 
+**What is left.** On real processes, a freeze of 8 s still got 19 of 48 questions refused after these changes. Running rooms no longer wait, which is the likely cause. It has no test.
+
 **Tests.** `TestARecorderThatStallsForLessThanTheLagCostsNoAnswer` failed before. `TestARecorderThatStallsIsWaitedForOnlyWhileItsVouchLasts` bounds the wait.
