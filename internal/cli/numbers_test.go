@@ -404,3 +404,33 @@ func TestAValueOfManyFractionsTakesFewReplays(t *testing.T) {
 `, strings.Join(fractions, ","))).ask(counting, 1, "differs", "compare", "r")
 	Equal(t, "fewer calls than fractions", calls.Load() < 200, true)
 }
+
+func TestALargeInputAmongManyExcusesAMissOnlyIfItsLastDigitsMatter(t *testing.T) {
+	var prices []string
+	for n := range 100 {
+		prices = append(prices, fmt.Sprintf("%d.13", n))
+	}
+	totalling := reducer.Func("totalling", func(event reducer.Event, state reducer.State) error {
+		var order struct {
+			Amounts []json.Number
+			Scale   int64
+		}
+		err := json.Unmarshal(event.Payload, &order)
+		total := new(big.Rat)
+		for _, amount := range order.Amounts {
+			n, _ := new(big.Rat).SetString(amount.String())
+			total.Add(total, n)
+		}
+		state.Set("total", []byte(total.Mul(total, big.NewRat(order.Scale, 1)).FloatString(20)))
+		return err
+	})
+	room := func(more string, scale int, total string) capture {
+		return captureOf(t, fmt.Sprintf(`{"room":"r","replica":"a","restore":{"cut":{},"state":{}}}
+{"room":"r","replica":"a","id":"u:1","payload":{"at":1799999999123.456,"amounts":[%s%s],"scale":%d},"before":{"total":null},"after":{"total":%s}}
+`, strings.Join(prices, ","), more, scale, total))
+	}
+	room("", 1, "4963").ask(totalling, 0, "reproduced", "compare", "r")
+	room("", 1, "4964").ask(totalling, 1, "differs", "compare", "r")
+	room(",89372017.37123831,-89372000", 1, "4980.37123831").ask(totalling, 3, "refused", "compare", "r")
+	room(",-4963", 1e9, "0.00001").ask(totalling, 3, "refused", "compare", "r") // small errors that the reducer enlarges
+}

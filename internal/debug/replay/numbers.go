@@ -87,9 +87,18 @@ func (r *Replayer) MissesOnlyLastDigits(e *timeline.Entry) (bool, error) {
 		return true, nil
 	}
 	// Rounding may have made an input short, and a subtraction keeps its error however small the result. Only a replay tells that from a fault.
-	const mostError = 1e-12
-	return missesBy(func(m, n float64) bool { return math.Abs(m-n) <= mostError*max(largest, math.Abs(m)) }) && r.fitsUnrounded(e, inputs, after), nil
+	miss := 0.0 // the largest that an outcome's own size doesn't explain
+	isBounded := missesBy(func(m, n float64) bool {
+		if math.Abs(m-n) > mostError*math.Abs(m) {
+			miss = max(miss, math.Abs(m-n))
+		}
+		return miss <= mostError*largest
+	})
+	return isBounded && r.fitsUnrounded(e, inputs, after, miss), nil
 }
+
+// mostError is the most that rounding costs a number, as a share of it.
+const mostError = 1e-12
 
 var textOrNumeral = regexp.MustCompile(quoted.String() + "|" + numeral.String())
 
@@ -111,8 +120,9 @@ func fractionsIn(e *timeline.Entry) (numbers []string) {
 }
 
 // fitsUnrounded reports whether the reducer may give a record from decimals that would have been stored as some of its inputs are.
-// It tries them for each input, and for each two of a few. Of very many it only asks whether they matter: a reducer of doubles reads them all alike.
-func (r *Replayer) fitsUnrounded(e *timeline.Entry, inputs []string, plain []Value) bool {
+// It tries them for each input, and for each two of a few. Of very many it only asks whether they may matter as much as the miss:
+// a reducer of doubles reads them all alike.
+func (r *Replayer) fitsUnrounded(e *timeline.Entry, inputs []string, plain []Value, miss float64) bool {
 	type change struct{ stored, given string }
 	var changes []change
 	var rounds []map[string]string // each input's first print, its second, and so on
@@ -133,10 +143,24 @@ func (r *Replayer) fitsUnrounded(e *timeline.Entry, inputs []string, plain []Val
 	}
 	const few, many = 12, 64
 	if len(changes) > many {
-		return slices.ContainsFunc(rounds, func(given map[string]string) bool {
+		movesBy := func(least float64, given map[string]string) bool {
 			result, ran := replayWith(given)
-			return ran && departsFrom(result, Result{After: plain})
+			staysNear := func(v, w Value) bool {
+				return equalButForNumbers(v.Seen, w.Seen, func(m, n float64) bool { return math.Abs(m-n) < least })
+			}
+			return ran && departsFrom(result, Result{After: plain}) && (least == 0 || !slices.EqualFunc(result.After, plain, staysNear))
+		}
+		// Changes that are made together may cancel, so those of inputs that are large enough for the miss are also made one by one.
+		large := slices.DeleteFunc(changes, func(c change) bool {
+			f, _ := strconv.ParseFloat(c.stored, 64)
+			return mostError*math.Abs(f) < miss
 		})
+		least := miss / 1000
+		if len(large) > many {
+			large, least = nil, 0
+		}
+		return slices.ContainsFunc(rounds, func(given map[string]string) bool { return movesBy(least, given) }) ||
+			slices.ContainsFunc(large, func(c change) bool { return movesBy(0, map[string]string{c.stored: c.given}) })
 	}
 	fits := func(x, y change) bool {
 		result, ran := replayWith(map[string]string{x.stored: x.given, y.stored: y.given})
