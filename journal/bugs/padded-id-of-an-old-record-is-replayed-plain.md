@@ -8,4 +8,6 @@
 
 **What was tried.** d1ecfd36 replayed a record with the padded id that it had stored. That was a guess in a reader, and was undone within minutes: a reducer that pads a plain id itself, for a sort key, got a wrong `rebuild`. It also missed an id inside a longer text. To try a peer's width after a miss is untried.
 
+**Fix, in part.** Where only a replay convicts a record with a plain id, and the witness's record of that event is padded, `bisect` refuses as `undecided`, with the suspect: see `TestAReplayAloneConvictsNoUnmarkedRecordBesideAMarkedOne`. That refusal also hides a later, true fault of the room. `compare`, `rebuild` and a room with only v0.6's records are as before.
+
 **Test.** `TestARecordWithNoMarkOfItsPaddingIsReproducedBesideOneThatHasIt` in `internal/cli`, which is expected to fail.
