@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -50,4 +51,17 @@ func TestARecordWithNoMarkOfItsPaddingIsReproducedBesideOneThatHasIt(t *testing.
 	const signs = `sed -u 's/^{"id":\("[^"]*"\).*/{"after":{"by":\1}}/'`
 	c := captureOf(t, signing("a", "kim:1", "kim:0001")+signing("b", "kim:0001", "kim:0001")) // a's is as v0.6 saved it
 	c.run("", 0, "reproduced", "compare", "--reducer-cmd", signs)
+}
+
+func TestAFixIsCheckedWithPaddedIDs(t *testing.T) {
+	const fixed = `sed -u 's/^{"id":\("[^"]*"\),"payload":\("[a-z]*"\).*/{"after":{\2:\1}}/'`
+	const broken = `sed -u 's/.*/{"after":{"by":"nobody"}}/'`
+	var lines string
+	for replica, by := range map[string]string{"a": "kim:0002", "b": "nobody"} {
+		const line = `{"room":"r","replica":%q,"id":%q,"payload":%q,"before":{%[3]q:null},"after":{%[3]q:%q}}` + "\n"
+		lines += fmt.Sprintf(line, replica, "kim:0001", "other", "kim:0001") + fmt.Sprintf(line, replica, "kim:0002", "by", by)
+	}
+	file := filepath.Join(t.TempDir(), "case")
+	captureOf(t, lines).run("", 1, "b misapplied", "bisect", "r", "--reducer-cmd", fixed, "--case", file)
+	capture{t, file}.run("", 0, "", "bisect", "--check-fix", "--reducer-cmd", fixed, "--broken-cmd", broken)
 }

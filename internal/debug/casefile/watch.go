@@ -46,7 +46,7 @@ func (w *watched) Apply(event reducer.Event, keys []history.Change) error {
 	err := w.Reducer.Apply(event, keys)
 	w.reached = w.reached || reached || beyond
 	if err == nil && !confined && slices.Contains(w.events[:], event.ID) {
-		w.swayed = w.swayed || w.differsBeside(reducer.Event{ID: event.ID, Payload: event.Payload, Build: event.Build}, keys)
+		w.swayed = w.swayed || w.differsBeside(reducer.Event{ID: event.ID, IDDigits: event.IDDigits, Payload: event.Payload, Build: event.Build}, keys)
 	}
 	return err
 }
