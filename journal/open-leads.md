@@ -129,3 +129,21 @@ None of these was traced.
 - A newcomer that restarts prints `ready` while it still fills. `fetchMark` ignores `Settled`, which matters if moves ever overlap.
 - An instance that holds a `Buffer` gets a healthy Node room refused if its reducer reads an optional field.
 - A bad line while `record` stops in an outage leaves it needlessly silent. One refusal said `gap` though servers were only paused.
+
+## From the testers of the last fixes
+
+None of these was traced.
+
+- **A sweeper once posted a false skip** for a parent that was 6.7 s late. It didn't repeat in 76 replays.
+- A joiner that leaves for good while a parent is 3 s late is posted as `skipped`. A real skip leaves the same records.
+- A `-0` in a key that only the fixed reducer reads gave a wrong `rebuild` in two random Node rooms of 300, and `reproduced` in one.
+- By reading, `due instanceof DateTime` may still get a sound replica blamed, and `rebuild` ignores `own_keys` where it gives a reducer all keys.
+- A spool's `.partial` isn't synced. After a power cut the room was still refused, but a cut in the middle of a writeback might excuse it.
+- A later lent hole of unproved age refuses a whole room, though its earliest culprit is proved. A healthy room can be `undecided` for a moment if a joiner moves while a parent is late.
+- The audit of a jump's landing failed once among the seeds 1000001 to 1002000 of `TestLentHoles/whole`, over where own hashes last agreed.
+- A recorder that was frozen for 8 s got 19 of 48 questions refused.
+- Recording large plain objects in Node took 1.2 to 1.7 times the host's CPU of 0d0c8e07, and moments about 2.5 times. The machine was busy.
+- With a drained node switched off and two others just refilled, `admin add` and `admin remove` waited for the drained one.
+- Erasing on a full disk logged "a block is damaged" for the erased rooms.
+- During the import of a file, an unrelated room with no list of members was refused "since 1969-12-31".
+- One `cat` of 90 exited 2 with a node down, and `bisect --case` once did as records expired. No event was missing.
