@@ -321,3 +321,19 @@ A model that wrote neither change read both.
 | `covers` in the fleet's judge | It allows more, and rightly: automatic positions don't count a lost run's records. The allowance needs a gap that the report names before its range, is at most the records that the fleet knows to be unsaved, and never applies to the bound's own log. |
 | `episodeOf` | A drift with no keys is now matched by its replica and place alone. One with keys is held to them as before. |
 | `TestNoReaderCanTellWhatASilentNodeHasExpired` | As strict. Only the way in which its nodes come to expire late has changed. |
+
+## Lent holes, rounded loads, classes and a returning node
+
+A model that wrote none of these read the changes since 0d0c8e07. A finding rests on reading unless it names a sabotage. It tightened nothing.
+
+| Check | Finding |
+| --- | --- |
+| `lent.go` in the judge of real states | **Stricter on names, and looser in three ways**, which hold in every campaign. It now rejects a loader's name for a hole that its lender kept for 10 s before a rollback, and a lender's for a late event. Both used to pass. The next three rows are what it newly allows. |
+| Its `loadedTheHole` | A loader may also be named if the event came only to a replica that the lender moved to. That asks nothing of the hole's age there, so a loader passes even if that heir kept the hole for long and was rolled back. With no `from`, a state that a copy of itself replaced isn't timed, but the old judge timed nothing. |
+| Its `awaitsAlone` | Narrow: it needs growing logs, the lender's record of the event sent, and the loader's not. |
+| Its `holeHasNoSureAge` | Wider than its purpose. One such hole excuses any `undecided` in its room, whichever suspect that names, and that isn't counted as a miss. A pause of over 2.5 s counts for nothing, so a hole of 14 pauses of 8 s may be refused. It excuses no wrong answer. |
+| `TestLentHoles` | New, so it eases nothing, and no wrong answer passes. But it allows 15% of misses where 7% were measured. By default it has four rooms an aspect, of which one may be missed, so it hardly guards against refusals. It passes only on so few: with `-rooms 600`, 9 of 5,712 were wrong. |
+| `TestRebuildSetsNoExactLoadAsideForARoundedDecimal` | **It asks less** than the open test that it replaced, which wanted the exact balance with no `--since`. It accepts a refusal there, but only one that names the bound, and demands the exact balance from that bound. The wrong state can't pass, and a second test keeps the refusal from spreading to short numbers. |
+| "a class's members are read once for an event" | Stricter: it bounds listings of names as well as looks. The tests of members that a class gains later now go through two events, and add a getter in a method's place. They no longer cover one that is gained between two reads of one event. |
+| "a replay of an instance is doubted only if it looks for what a class may have" | As exact, for a changed rule. A text's `split` must now be doubted, which guards against a false culprit and costs a conviction. `String`, `push` and an index still must not be. |
+| `TestAReturningNodeExpiresNothingThatHidesAShorterCopy` | As strict: its setup gains one saved record of another room, and its demands are the same. **But neither form caught its bug.** With `isReturning` taken out of `horizon`, the new one passed nine runs of nine, and the old one six of six. Why wasn't traced, so this test isn't known to guard that fix. |

@@ -17,7 +17,8 @@ copy does.
 
 **A shorter copy** has no such proof. It was hidden because the node expired its records as soon as it heard a
 quorum, before repair had brought it the new run. Now it first copies from its peers, so the old records wait for
-the new ones, as for a late tail. `TestAReturningNodeExpiresNothingThatHidesAShorterCopy` shows that.
+the new ones, as for a late tail. `TestAReturningNodeExpiresNothingThatHidesAShorterCopy` was written for that, but
+[now passes without it](../second-reading-of-replaced-checks.md#lent-holes-rounded-loads-classes-and-a-returning-node).
 
 **Cost and what is left.** The old run stays for up to one more retention. A node that is back expires nothing until
 it has copied, or for an hour. One whose disk is full can't wait. Where the records differ, the log is forked, and

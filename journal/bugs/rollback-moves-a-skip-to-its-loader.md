@@ -25,6 +25,8 @@ The pause before a restore counts unless a run is known to have ended there. The
 
 The new rooms showed two more mistakes, which are mended too. A clock that stepped back hid an old hole from `agree`. And a replica that loaded one hole twice had a healed skip and a lasting one of the same event.
 
+**A bug of that last rule.** A model tester had a lender close and move in a young hole. Once its name was used again, the room was `undecided` for good. A move now counts if the lender's run ended there and the loader's log is new. `TestALenderThatMovedInAYoungHoleLeavesTheSkipWithItsLoaderThoughItsNameIsUsedAgain` fails without that.
+
 **Tests.** `TestARollbackLeavesAnOldSkipWithItsSkipper` and `TestALentHoleIsTimedOnlyOnItsLender` in `internal/debug/verdict`, and `TestLentHoles` in `internal/lab/truth`. Its judge rejects a loader's name for an old hole, and a lender's for a young one. With `-rooms 600`, which were also the rooms that the fix was tuned on:
 
 | | Rooms, in five aspects | Wrong | Of those, an innocent replica | Misses |

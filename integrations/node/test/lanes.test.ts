@@ -1,7 +1,10 @@
 // What a reducer can tell of its inputs, and their JSON can't.
 import assert from "node:assert/strict";
+import { PassThrough, Readable } from "node:stream";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { ImmutableLog, Log } from "../src/index.js";
+import { UndefinedFields } from "../src/form.js";
+import { ImmutableLog, Log, serveReducer } from "../src/index.js";
 import { first, immutable, keyedBy, keys, type Board, type Move } from "./lanes.js";
 import { odd } from "./oddities.js";
 import { newRoom, openBug } from "./rig.js";
@@ -116,6 +119,36 @@ for (const [name, payload, v, status] of oddities) {
     assert.deepEqual([room.run("compare", "--reducer-cmd", "node oddities.js").status, room.errors], [status, []]);
   });
 }
+
+test("a healthy room is reproduced whose reducer wraps a library's date", openBug("wrapping-a-library-date-refuses-a-healthy-room"), async () => {
+  const [room, state] = [newRoom("wrapped"), { v: { due: Object.assign(new Day(), { $isDayjsObject: true }) } }];
+  new Log(room.recorder, { room: "wrapped", replica: "a", state: () => state }).apply({ id: "u:1", payload: "wrap the date" }, odd);
+  await room.recorder.close();
+  assert.equal(room.run("compare", "--reducer-cmd", "node oddities.js").status, 0);
+});
+
+test("a dropped event is mended from a fetched number beside nine undefined fields", openBug("unread-undefined-field-refuses-a-fix"), async () => {
+  const rebuilds = async (fields: number) => {
+    const name = `${fields} undefined`;
+    const [room, state] = [newRoom(name), { v: 2, unread: Object.fromEntries(Array.from({ length: fields }, (_, i) => [`f${i}`, undefined])) }];
+    new Log(room.recorder, { room: name, replica: "a", state: (): Record<string, unknown> => state }).apply({ id: "u:1", payload: "add one" }, () => undefined);
+    await room.recorder.close();
+    return room.run("rebuild", "a", "--reducer-cmd", "node oddities.js").status;
+  };
+  assert.deepEqual([await rebuilds(8), await rebuilds(9)], [0, 0]);
+});
+
+test("an undefined field of another key costs a replay no more runs", openBug("undefined-field-elsewhere-slows-every-replay"), async () => {
+  const runsBeside = async (unread: object[]) => {
+    const [fields, output, count] = [new UndefinedFields(), new PassThrough(), { runs: 0 }];
+    fields.add(unread);
+    const request = JSON.stringify({ id: "u:1", payload: null, before: { cards: Array(1000).fill(0).map((_, id) => ({ id })) }, build: `v1 (in order ${fields.form.join(" ")})` });
+    await Promise.all([text(output), serveReducer(() => { count.runs++; }, Readable.from([request]), output)]);
+    return count.runs;
+  };
+  const users = [{ name: "x", note: undefined }, { age: 1, note: undefined }, { tel: 1, note: undefined }];
+  assert.equal(await runsBeside(users), await runsBeside(users.slice(1)));
+});
 
 test("a fix that calls a method of an instance doesn't confirm a record in which nothing changed", async () => {
   class Price {

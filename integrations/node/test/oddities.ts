@@ -22,6 +22,8 @@ export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) =
     "call a method": () => (value as { toFixed(): string }).toFixed(),
     subtract: () => (value as { sub(n: number): unknown }).sub(5),
     "spell the date": () => (value as { due: Date }).due.toISOString(),
+    "wrap the date": () => ((due) => (due.$isDayjsObject ? due : new Date(due)).toISOString())((value as { due: Date & { $isDayjsObject?: true } }).due), // as dayjs does
+    "add one": () => (value as number) + 1,
     "edit the project": () => (value as { project: { edits: number } }).project.edits++,
     "vote in a clone": () => structuredClone(value as { votes: number }[]).map((row, i) => (i === 0 && row.votes++, row)),
     "vote by identity": () => (value as Poll).rows.map((row, _, rows) => (row === rows[0] ? { votes: row.votes + 1 } : row)),

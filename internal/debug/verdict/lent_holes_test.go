@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -135,4 +136,18 @@ func TestALentHoleIsTimedOnlyOnItsLender(t *testing.T) {
 			r.want(t, c.want)
 		})
 	}
+}
+
+func TestALenderThatMovedInAYoungHoleLeavesTheSkipWithItsLoaderThoughItsNameIsUsedAgain(t *testing.T) {
+	r := newLentHole()
+	r.goOn(1, time.Second, r.b, r.d)
+	heir := r.cast("j")
+	heir.loads(r.b.frozen(), len(r.b.records))["except"] = lacksTheParent
+	heir.apply(r.events[0])
+	r.goOn(24, time.Second, heir, r.d)
+	r.b.loads(r.a.frozen(), len(r.a.records))
+	r.goOn(12, time.Second, r.b, heir, r.d)
+	r.wait(0)
+	found := Must(verdict.Bisect(t.Context(), resumed{r.capture()}, verdict.Query{Room: room, Reducer: r.reducer()}))
+	Equal(t, "the answer", gist(found), "skipped kim:1 on d [k]")
 }
