@@ -434,3 +434,31 @@ func TestALargeInputAmongManyExcusesAMissOnlyIfItsLastDigitsMatter(t *testing.T)
 	room(",89372017.37123831,-89372000", 1, "4980.37123831").ask(totalling, 3, "refused", "compare", "r")
 	room(",-4963", 1e9, "0.00001").ask(totalling, 3, "refused", "compare", "r") // small errors that the reducer enlarges
 }
+
+func TestOpenBugDiffShowsNoDifferenceThatRoundingMadeInAnotherField(t *testing.T) {
+	OpenBug(t, "diff-shows-rounding-in-a-derived-field")
+	number := func(text string) *big.Rat {
+		n, _ := new(big.Rat).SetString(text)
+		return n
+	}
+	account := func(balance *big.Rat) string {
+		return fmt.Sprintf(`{"balance":%s,"free":%s}`, balance.FloatString(8), new(big.Rat).Sub(balance, number("78670000")).FloatString(8))
+	}
+	paying := reducer.Func("paying", func(event reducer.Event, state reducer.State) error {
+		var held struct{ Balance json.Number }
+		err := json.Unmarshal(state.Get("k"), &held)
+		state.Set("k", []byte(account(new(big.Rat).Add(number(held.Balance.String()), number(string(event.Payload))))))
+		return err
+	})
+	amounts, lines := []string{"0.56448163", "0.05433722", "0.34751218", "0.68622132"}, ""
+	for replica, order := range map[string][]int{"x": {0, 1, 2}, "y": {3, 0, 1}} {
+		sum := number("78674968.26243021")
+		lines += fmt.Sprintf(`{"room":"r","replica":%q,"restore":{"cut":{},"state":{"k":%s}}}`+"\n", replica, account(sum))
+		for _, n := range order {
+			before := account(sum)
+			lines += fmt.Sprintf(`{"room":"r","replica":%q,"id":"o%d:1","payload":%s,"before":{"k":%s},"after":{"k":%s}}`+"\n", replica, n, amounts[n], before, account(sum.Add(sum, number(amounts[n]))))
+		}
+	}
+	captureOf(t, lines, "--exact-decimals").ask(paying, 0, "no key differs", "diff", "r", "x", "y")
+	captureOf(t, lines).ask(paying, 3, "only in last digits", "diff", "r", "x", "y")
+}
