@@ -462,3 +462,22 @@ func TestOpenBugDiffShowsNoDifferenceThatRoundingMadeInAnotherField(t *testing.T
 	captureOf(t, lines, "--exact-decimals").ask(paying, 0, "no key differs", "diff", "r", "x", "y")
 	captureOf(t, lines).ask(paying, 3, "only in last digits", "diff", "r", "x", "y")
 }
+
+func TestOpenBugARoundingThatARateEnlargesConvictsNobody(t *testing.T) {
+	OpenBug(t, "rate-enlarges-a-rounding-past-its-bound")
+	converting := reducer.Func("converting", func(event reducer.Event, state reducer.State) error {
+		credit, _ := new(big.Rat).SetString(string(state.Get("credit")))
+		rate, _ := new(big.Rat).SetString(string(event.Payload))
+		net := credit.Sub(credit, big.NewRat(78892302, 1))
+		state.Set("total", []byte(net.Mul(net, rate).FloatString(8)))
+		return nil
+	})
+	room := func(rate int, total string) string {
+		return fmt.Sprintf(`{"room":"r","replica":"a","restore":{"cut":{},"state":{"credit":%[1]s}}}
+{"room":"r","replica":"a","id":"u:1","payload":%[2]d,"before":{"credit":%[1]s,"total":null},"after":{"credit":%[1]s,"total":%[3]s}}
+`, "78892302.03937399", rate, total)
+	}
+	captureOf(t, room(1, "0.03937399")).ask(converting, 3, "refused", "compare", "r")
+	captureOf(t, room(16000, "629.98384"), "--exact-decimals").ask(converting, 0, "reproduced", "compare", "r")
+	captureOf(t, room(16000, "629.98384")).ask(converting, 3, "refused", "compare", "r")
+}

@@ -10,4 +10,6 @@
 
 **Fix, in part.** Where only a replay convicts a record with a plain id, and the witness's record of that event is padded, `bisect` refuses as `undecided`, with the suspect: see `TestAReplayAloneConvictsNoUnmarkedRecordBesideAMarkedOne`. That refusal also hides a later, true fault of the room. `compare`, `rebuild` and a room with only v0.6's records are as before.
 
+**Only the witness counts.** `gate/marks.go` looks at no other peer. A model tester had a and b on v0.6 and c on this release, all healthy, and got `a misapplied`, since b was the witness. In 300 rooms of both releases, that partial fix (5ca31244) made 30 false culprits `undecided`, and 14 right ones too, 11 of them with a reducer that ignores ids. It brought no new false culprit.
+
 **Test.** `TestARecordWithNoMarkOfItsPaddingIsReproducedBesideOneThatHasIt` in `internal/cli`, which is expected to fail.

@@ -2,7 +2,7 @@
 
 **Found by** a model tester of [the fix that brought it](library-date-passes-for-a-date.md).
 
-**How it shows.** The state holds a dayjs or a moment, and the reducer wraps it, as in `dayjs(due).add(1, "hour")`. `bisect` and `compare` refuse. Before that fix the room agreed.
+**How it shows.** The state holds a dayjs or a moment, and the reducer wraps it, as in `dayjs(due).add(1, "hour")`. `bisect` and `compare` refuse. Before that fix the room agreed. Since bf5bceaf a subclass of `Date`, such as date-fns's `UTCDate`, is refused in the same way, as another model tester found.
 
 **Cause.** The wrapper looks for `$isDayjsObject` or `_isAMomentObject`. Neither a text nor a `Date` has those, so the replay confirms nothing.
 

@@ -7,6 +7,7 @@ import { UndefinedFields } from "../src/form.js";
 import { ImmutableLog, Log, serveReducer } from "../src/index.js";
 import { first, immutable, keyedBy, keys, type Board, type Move } from "./lanes.js";
 import { odd } from "./oddities.js";
+import { paying } from "./refunds.js";
 import { newRoom, openBug } from "./rig.js";
 
 /** Has a replica make the moves with each build. It may drop one, by its index, before it reads any key. */
@@ -125,6 +126,17 @@ test("a healthy room is reproduced whose reducer wraps a library's date", openBu
   new Log(room.recorder, { room: "wrapped", replica: "a", state: () => state }).apply({ id: "u:1", payload: "wrap the date" }, odd);
   await room.recorder.close();
   assert.equal(room.run("compare", "--reducer-cmd", "node oddities.js").status, 0);
+});
+
+test("a fix that reads a byte of a payload's Buffer isn't reproduced", openBug("fix-that-reads-a-buffers-byte-is-reproduced"), async () => {
+  const compares = async (name: string, flags: ArrayLike<number>) => {
+    const [room, state] = [newRoom(name), {}];
+    new Log(room.recorder, { room: name, replica: "a", state: (): Record<string, unknown> => state }).apply({ id: "u:1", payload: { n: 5, flags } }, paying(false));
+    await room.recorder.close();
+    return room.run("compare", "--reducer-cmd", "node refunds.js").status;
+  };
+  assert.equal(await compares("flags in a list", [1]), 1);
+  assert.match(String(await compares("flags in a Buffer", Buffer.from([1]))), /^[13]$/);
 });
 
 test("a dropped event is mended from a fetched number beside nine undefined fields", openBug("unread-undefined-field-refuses-a-fix"), async () => {
