@@ -13,53 +13,63 @@
 - [A faulty replica closed its log and expired, and the room then agreed](closed-faulty-replica-expires-into-agree.md)
 - [A cluster that begins anew deceives a client that never met it (open)](cluster-that-begins-anew-deceives-a-new-client.md)
 - [`compare` can pass an event with two outcomes by luck](compare-passes-an-unsampled-event-by-luck.md)
-- [`compare` sees another outcome, and says `reproduced` (open)](compare-sees-another-outcome-and-says-reproduced.md)
+- [A decimal lost its scale, and its replica was blamed (open)](decimal-loses-its-scale-and-is-blamed.md)
 - [A shared Yjs client id is called a drift if the clashing text is deleted (open in part)](deleted-clash-of-a-client-id-is-called-a-drift.md)
+- [`diff` shows a difference that rounding made in a derived field (open)](diff-shows-rounding-in-a-derived-field.md)
 - [A dispute behind a dispute is only suspected (open)](dispute-behind-a-dispute-is-only-suspected.md)
 - [A snapshot that is ahead of its source takes a healed drift off the list (open)](early-snapshot-takes-a-healed-drift-off-the-list.md)
 - [Expired records that went with no floor are refused as `chain` (open)](expired-records-with-no-floor-read-as-chain.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
 - [A fetched `Date` was replayed as text (open in part)](fetched-date-is-replayed-as-text.md)
+- [A fix that reads a Buffer's byte is reproduced (open)](fix-that-reads-a-buffers-byte-is-reproduced.md)
 - [A full spool fails every registered load (open)](full-spool-fails-every-registered-load.md)
 - [A gap after `--until` may hide a rollback into the range](gap-after-until-may-hide-a-rollback.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
 - [A hanging reducer delays the stream's other rooms (open)](hanging-reducer-delays-the-streams-other-rooms.md)
+- [Hashes past an expired fork aren't the replica's (open)](hashes-past-an-expired-fork-are-not-the-replicas.md)
+- [Asking for the class of a library's date blames a sound replica (open)](instanceof-a-library-date-blames-a-sound-replica.md)
+- [A joiner passes for the move of a lender that restarts (open)](joiner-passes-for-a-restarted-lenders-move.md)
 - [A killed `record` cost its rooms the registry (open in part)](killed-record-costs-its-rooms-the-registry.md)
 - [A `record` that was killed over an unread pipe was excused by its successor](killed-record-is-excused-over-its-unread-pipe.md)
 - [Equal rows cost a Node room its verdict, if its reducer changes a library's clone (open)](lodash-clone-of-equal-rows-still-costs-the-verdict.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
+- [`--mask-values` shows the keys of a map with mixed values (open)](masking-shows-the-keys-of-a-map-with-mixed-values.md)
 - [A node that restarts in an overload doesn't vote for minutes](node-that-restarts-in-an-overload-never-votes.md)
 - [Nodes can't be added in an overload (open)](nodes-cannot-be-added-in-an-overload.md)
-- [One shared constant gets a healthy Node room with equal rows refused (open)](one-shared-constant-refuses-a-healthy-room-with-equal-rows.md)
+- [An object that `toJSON` copies can be shared unseen (open)](object-that-tojson-copies-is-shared-unseen.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
+- [An ordinary `toJSON` costs a fault its conviction (open)](ordinary-tojson-costs-a-conviction.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
+- [A padded id of an old record is replayed plain (open)](padded-id-of-an-old-record-is-replayed-plain.md)
+- [Quiet rooms with large values take far more disk until their merge (open)](quiet-rooms-with-large-values-swell-until-their-merge.md)
 - [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
+- [A rate enlarges a rounding past its bound (open)](rate-enlarges-a-rounding-past-its-bound.md)
 - [A reducer that changes and keeps its name inherits the marks](reducer-that-keeps-its-name-inherits-the-marks.md)
 - [A stopped run turns off Immer's freezing in the host (open in part)](redux-broken-off-replay-turns-off-immers-freezing.md)
 - [Beside a `null` member, an event that uses a `Date` left a gap (open in part)](redux-null-member-beside-a-date-leaves-a-gap.md)
-- [A refusal for a replica that nothing names has no range (open)](refusal-for-an-unnamed-replica-has-no-range.md)
 - [A registry on files that were put back kept its generation (open in part)](registry-on-files-that-are-put-back-keeps-its-generation.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
-- [A rollback moves a skip to its loader (open)](rollback-moves-a-skip-to-its-loader.md)
 - [A rollback that misleads two witnesses passes for a restart (open)](rollback-that-misleads-two-witnesses.md)
 - [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
-- [Decimals that the recorder rounded are rebuilt wrongly (open)](rounded-decimals-are-rebuilt-wrongly.md)
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
 - [Some odd splits still make a page read far back](some-odd-splits-take-a-full-pass.md)
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
-- [A recorder that stalls is given up on within the lag (open)](stalled-recorder-is-given-up-within-the-lag.md)
 - [A new recorder that ends in a fleet of v0.6 leaves the registry silent (open)](stopped-canary-silences-the-registry.md)
 - [A node that was stopped keeps its records past the retention (open)](stopped-node-keeps-records-past-retention.md)
 - [A stretch that outlasts retention is swept again at each expiry](stretch-that-outlasts-retention-is-swept-again.md)
+- [An `undefined` field in another key slows every replay (open)](undefined-field-elsewhere-slows-every-replay.md)
+- [A record of v0.6's package is blamed beside one with the new marks (open)](unmarked-record-is-blamed-beside-a-marked-one.md)
+- [An unread `undefined` field gets a fix refused (open)](unread-undefined-field-refuses-a-fix.md)
 - [An `--until` inside a partition replays all of it](until-inside-a-partition-replays-it-all.md)
 - [Visits fall behind in a long day (open)](visits-fall-behind-in-a-long-day.md)
 - [A whole double differs from itself with a point (open)](whole-double-differs-from-itself-with-a-point.md)
+- [Wrapping a library's date gets a healthy room refused (open)](wrapping-a-library-date-refuses-a-healthy-room.md)
 - [For three Yjs faults, a report had only hashes (partly open)](yjs-reports-give-no-paths.md)
 
 ## Limits
@@ -130,6 +140,8 @@
 - [After all nodes' folders were copied, `bisect` agreed over a cut-off recorder's split](copying-all-nodes-folders-drops-the-roll-and-bisect-agrees.md)
 - [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A crashed server's recorder has no name](crashed-servers-recorder-has-no-name.md)
+- [A life that was cut off was counted again as a stop](cut-off-life-was-counted-again-as-a-stop.md)
+- [A recorder that ended while cut off didn't say that it stays silent](cut-off-recorder-ends-without-a-warning.md)
 - [While a server was cut off, splits that it couldn't explain weren't posted in reopened rooms](cut-off-server-stops-the-posts-of-unrelated-splits.md)
 - [Damage in a spent run was never cleared](damage-in-a-spent-run-is-never-cleared.md)
 - [With one dead disk, `show`, `diff`, `replay` and `cat` refused every live room](dead-disk-refuses-show-diff-and-replay.md)
@@ -201,6 +213,7 @@
 - [A hung disk lists closed logs as silent](hung-disk-lists-closed-logs-as-silent.md)
 - [A node whose disk hung passed its health check](hung-disk-passes-the-health-check.md)
 - [Issuing a credential during a zone's outage stopped every room](issue-during-zone-outage-stops-every-room.md)
+- [A cluster that began anew deceived a client whose credential it had issued](issued-credential-is-deceived-by-a-cluster-begun-anew.md)
 - [A joiner refused a room that was born after a restore of all nodes](joiner-refuses-a-room-born-after-a-restore.md)
 - [A question's kept block stood in for a corrected checkpoint](kept-block-stands-in-for-a-corrected-floor.md)
 - [`bisect` agreed over a killed recorder's spool, though it had said that it was behind there](killed-recorder-that-was-behind-is-not-waited-for.md)
@@ -250,6 +263,7 @@
 - [After a new generation, `seal` failed for a dead server with advice that couldn't work](new-generation-strands-a-dead-server.md)
 - [A new server's row was read too late](new-servers-row-is-read-too-late.md)
 - [Newcomer on a cut off server gets agree](newcomer-on-a-cut-off-server-gets-agree.md)
+- [A registered load that was given up forked its log](node-load-that-is-given-up-forks-its-log.md)
 - [A node's outage filled its disk a retention later](node-outage-fills-its-disk-a-retention-later.md)
 - [A restart made the nodes forget a recorder that was cut off](node-restarts-forget-the-cut-off-recorder.md)
 - [Restored nodes agreed over the split that they had lost](nodes-that-know-they-lost-records-agree.md)
@@ -297,6 +311,7 @@
 - [`record` promised for a writer that never waited](record-promises-for-a-writer-that-never-waits.md)
 - [The roll call passed over a recorder that only one node knew](recorder-on-one-nodes-roll-is-not-waited-for.md)
 - [A refill skipped the floor that readers need](refill-skips-the-floor-that-readers-need.md)
+- [A refusal for a replica that nothing names has no range](refusal-for-an-unnamed-replica-has-no-range.md)
 - [A registered server that has loaded no room yet bore on all rooms](registered-server-with-no-room-yet-refuses-all.md)
 - [A load after a restore of all nodes turned a `gap` into `agree`](reload-after-a-restore-of-all-gets-agree.md)
 - [A reload hid a seal from the readers](reload-hides-a-seal-from-the-readers.md)
@@ -373,6 +388,7 @@
 - [A list from before two joiners dropped both](stale-list-drops-two-members.md)
 - [An emptied node let a stale one expire](stale-node-expires-by-an-old-retention.md)
 - [A stale peer confirms a backup's retention](stale-peer-confirms-a-backups-retention.md)
+- [A recorder that stalls is given up on within the lag](stalled-recorder-is-given-up-within-the-lag.md)
 - [Restarts while a spool was sent put a false gap in its log](stand-in-run-leaves-a-false-gap.md)
 - [With one node in trouble, `status` called all the others cut off](status-calls-healthy-nodes-cut-off.md)
 - [`status` listed live recorders as silent just after one node's pause](status-calls-live-recorders-silent-after-a-nodes-pause.md)
@@ -383,6 +399,7 @@
 - [`Recorder.Stop` closed a log that a killed recorder had left open](stop-closes-the-log-inherited-from-a-killed-recorder.md)
 - [`Recorder.Stop` left a log closed in which its host had missed every event](stop-leaves-a-closed-log-closed.md)
 - [A stranger's seal refused the readers for good](strangers-seal-refuses-readers-for-good.md)
+- [A range that is only suspected was worded as lacking](suspected-range-is-worded-as-lacking.md)
 - [The sweeper pages for a late parent that was applied on a cut-off server, if the old log closed with no check](sweeper-pages-a-late-parent-on-a-cut-off-server-if-the-log-closed-with-no-check.md)
 - [A node that was off hid a restore of the others](switched-off-node-hides-a-restore-of-all.md)
 - [A room that started from another room's snapshot got false `duplicate` splits](template-snapshot-gives-a-false-duplicate.md)
@@ -442,6 +459,7 @@
 - [Packs could expand to 144 MB on each core at once](packs-expand-outside-every-budget.md)
 - [Read errors during a reclaim dropped copies silently](read-hiccup-during-reclaim-drops-copies-silently.md)
 - [Recovery passed over a copied block that it couldn't read](recovery-passes-over-an-unreadable-copy.md)
+- [A file that the store had removed was logged as damage](removed-file-is-logged-as-damage.md)
 - [Opening a crowded room's logs again cost by the square of their number](reopening-a-crowded-room-costs-by-the-square.md)
 - [Reopening logs of large events ran the nodes out of memory](reopening-logs-of-large-events-kills-nodes.md)
 - [A hand-off and a crash left a copy that couldn't be read](replayed-import-outlives-what-it-rests-on.md)
@@ -449,6 +467,7 @@
 - [An older release started on upgraded data, and threw its records away](rollback-after-crash-drops-saved-records.md)
 - [One rotten block moved a time bound](rotten-block-moves-a-time-bound.md)
 - [A scrub forgot the entry that it had just lost](scrub-forgets-the-entry-that-it-has-just-lost.md)
+- [A block that is lost in two steps forgets the first](second-loss-in-a-block-forgets-the-first.md)
 - [A second merge joined a broken chain to sound records](second-merge-joins-a-broken-chain.md)
 - [An index that went back past a merge lost the period](shortened-manifest-after-a-merge-loses-the-period.md)
 - [Just after a shorter retention, new blocks expired at once](shorter-retention-expires-new-blocks-early.md)
@@ -492,6 +511,7 @@
 - [`compare` said `differs` of a sound room, if the candidate read a further key](compare-convicts-on-a-key-that-it-lacked.md)
 - [`compare` named a later event as the first, past ones that it couldn't replay](compare-names-a-later-event-past-unknown-ones.md)
 - [`compare` refused an ignored repeat after a load with only a hash](compare-refuses-an-ignored-repeat-after-a-hash-only-load.md)
+- [`compare` saw another outcome, and said `reproduced`](compare-sees-another-outcome-and-says-reproduced.md)
 - [`record` said nothing of a new log that it left open for having only members](complete-input-leaves-an-empty-replica-open.md)
 - [`record --complete` withheld a snapshot's place while its input was open](complete-input-never-tells-a-snapshots-place.md)
 - [The manual's deploy gate passed a candidate that throws](deploy-gate-passes-a-candidate-that-throws.md)
@@ -559,6 +579,7 @@
 - [A refusal had no lead when two logs broke off together](no-lead-when-two-logs-break-together.md)
 - [A denied or erased room stopped a file's other rooms](one-denied-or-erased-room-stops-a-files-other-rooms.md)
 - [One heir that gets a lost event excuses two replicas that skipped it](one-heir-excuses-two-replicas-that-skipped.md)
+- [A padded event id blames a sound replica](padded-event-id-blames-a-sound-replica.md)
 - [A page and `--until` agree over a member's skip that a joiner made up](page-agrees-over-a-skip-that-a-joiner-made-up.md)
 - [Page agrees when its hash recurs in the unflushed window](page-agrees-when-its-hash-recurs-in-the-unflushed-window.md)
 - [Two true hashes of a healthy late log named a `drift`](page-from-before-a-late-logs-first-check-blames-a-healthy-replica.md)
@@ -607,6 +628,9 @@
 - [`bisect` exits 2 if a replica stops at the cut that another's restore claims](restore-that-claims-a-late-parent-is-a-last-word.md)
 - [`bisect` agreed on bounds in the wrong order, and suggested them](reversed-range-agrees-and-bisect-suggests-one.md)
 - [A restore from before a late parent that it claims is held against the state after it](rollback-to-before-a-claimed-parent-blames-a-healthy-replica.md)
+- [Decimals that the recorder rounded were rebuilt wrongly](rounded-decimals-are-rebuilt-wrongly.md)
+- [A rounded input convicted a sound replica](rounded-input-convicts-a-sound-replica.md)
+- [Rounding made additions fail to commute](rounding-makes-additions-fail-to-commute.md)
 - [A seal drops a snapshot's `from`](seal-drops-a-snapshots-from.md)
 - [Seal turns a lost tail into agree or a later culprit](seal-turns-a-lost-tail-into-agree-or-a-later-culprit.md)
 - [A seal makes a skip of a parent that was on its way](sealed-log-with-a-parent-in-flight-is-called-skipped.md)
@@ -633,6 +657,7 @@
 - [`bisect` suggested a `diff` that could show nothing](suggested-diff-shows-nothing.md)
 - [A refusal suggests replicas that are refused too](suggested-replicas-are-not-whole.md)
 - [The replicas that a refusal suggested as whole were refused too](suggested-replicas-have-an-unplaced-stretch.md)
+- [A timestamp among many prices excused a wrong total](timestamp-among-many-prices-excuses-a-wrong-total.md)
 - [A room agreed after `record` had dropped a torn line that named it](torn-line-that-names-its-room-leaves-it-agreeing.md)
 - [With two hashes, `--until` was ignored](two-hashes-ignore-until.md)
 - [After two moves, a replica that left with a late parent is named for `skipped`](two-moves-leave-a-late-parents-replica-in-use.md)
@@ -753,6 +778,7 @@
 
 ## Fixed, tested in `internal/debug/ask`
 
+- [`diff` showed a late parent during a restart](diff-shows-a-late-parent-during-a-restart.md)
 - [`state` dropped a repeat that was applied](state-drops-a-repeat-that-was-applied.md)
 
 ## Fixed, tested in `internal/debug/audit`
@@ -821,6 +847,10 @@
 - [A drift deep in a value took minutes](drift-deep-in-a-value-takes-minutes-and-blocks-serve.md)
 - [Masking made different strings equal](masking-makes-different-strings-equal.md)
 
+## Fixed, tested in `internal/debug/lineage`
+
+- [A link that was stored behind a gap is taken for a restore](link-behind-a-gap-is-taken-for-a-restore.md)
+
 ## Fixed, tested in `internal/debug/listing`
 
 - [A late rejection put values of the state in alerts](late-rejection-puts-state-values-in-alerts.md)
@@ -842,6 +872,7 @@
 
 ## Fixed, tested in `internal/debug/replay`
 
+- [`diff` showed a difference that rounding had made](diff-shows-a-difference-that-rounding-made.md)
 - [A held state was replayed past a rejected event](held-states-past-a-rejected-event.md)
 - [The order of fields hid an order split](order-of-fields-hides-an-order-split.md)
 - [The loader of a whole state was blamed because its snapshot was sorted](sorted-snapshot-blames-the-loader-of-a-whole-state.md)
@@ -849,6 +880,10 @@
 - [`state` failed after an ignored repeat of a whole state](state-fails-after-an-ignored-repeat-of-a-whole-state.md)
 - [A sum over an object's fields got a healthy replica blamed](sum-of-fields-still-blames-a-healthy-replica.md)
 - [A wrong reducer cost eight times the calls](wrong-reducer-costs-eight-times-the-calls.md)
+
+## Fixed, tested in `internal/debug/roster`
+
+- [An idle pair keeps the alert of a replica that has left](idle-pair-keeps-a-departed-replicas-alert.md)
 
 ## Fixed, tested in `internal/debug/rulebook`
 
@@ -914,6 +949,7 @@
 - [The list hid that nothing new could be saved](list-hides-that-nothing-new-can-be-saved.md)
 - [While most nodes were down, the list only counted its failing rooms](list-only-counts-failing-rooms-while-most-nodes-are-down.md)
 - [A check that listed the state paged a drift again](listing-check-pages-a-drift-again.md)
+- [A longer retention revived an expired incident](longer-retention-revives-an-expired-incident.md)
 - [Loading a rebuilt state paged, though its label was expected at `*`](mend-pages-beside-an-expected-split.md)
 - [A narrower credential paged for every listed split again](narrower-credential-pages-all-again.md)
 - [A new drift is never posted if the room once had a drift at the same position, on any replica](new-drift-is-never-posted-after-an-old-one.md)
@@ -1007,6 +1043,7 @@
 - [A drift that a check or restore shows ends in exit 2](drift-shown-by-a-first-check-exits-2.md)
 - [A dropped event is refused as `reducer`](dropped-event-refused-as-reducer.md)
 - [A duplicate gets `agree` if the peer is behind](duplicate-agrees-when-peer-is-behind.md)
+- [A snapshot from before a drift keeps it from healing, and so hides today's split](early-snapshot-keeps-an-old-drift-from-healing.md)
 - [An empty joiner split a healthy stored room](empty-joiner-splits-a-healthy-stored-room.md)
 - [A room's ended logs cost their square](ended-logs-cost-their-square.md)
 - [Equal checks didn't settle an unproved split](equal-checks-dont-settle-an-unproved-split.md)
@@ -1063,6 +1100,7 @@
 - [A parent that comes late, shortly before a close, is posted as skipped](late-parent-then-a-close-posts-a-false-skip.md)
 - [A late resync stayed unknown](late-resync-stays-unknown.md)
 - [A later event was named where a whole snapshot had expired](later-culprit-where-a-whole-snapshot-has-expired.md)
+- [A later fault on its key revives an old split, which hides today's](later-fault-on-its-key-revives-an-old-split.md)
 - [A later skip or drift is named where a whole snapshot has expired](later-skip-or-drift-is-named-where-a-whole-snapshot-has-expired.md)
 - [A listed skip left the list when its room was loaded](listed-skip-leaves-the-list-when-its-room-is-loaded.md)
 - [A load of a peer's drift passed for a bad rollback](load-of-a-peers-drift-passes-for-a-bad-rollback.md)
@@ -1087,6 +1125,7 @@
 - [A move while a parent is late blames the old replica](move-while-a-parent-is-late-blames-the-old-replica.md)
 - [A moved replica was paged for a skip while its new server was cut off](moved-replica-is-paged-for-a-skip-while-cut-off.md)
 - [A lasting split and many moves with no `from` take minutes](moves-with-no-from-take-time-by-their-cube.md)
+- [A member that is between servers is blamed for a late parent](moving-member-is-blamed-for-a-late-parent.md)
 - [A named pair agreed over a source that was lost](named-pair-agrees-over-a-lost-source.md)
 - [Marks that are made anew drop an expired split](new-marks-drop-an-expired-split.md)
 - [A newer reducer convicted an event that all replicas applied alike](newer-reducer-convicts-an-event-that-all-applied-alike.md)
@@ -1154,6 +1193,7 @@
 - [A replica that returns to a much-loaded room costs the sweeper its marks](returning-replica-costs-the-marks-and-pages-equal-replicas.md)
 - [After a sweeper's wrong reducer is put right, splits are never listed or posted, and `/healthz` stays 503](right-reducer-never-lists-what-the-wrong-one-swept.md)
 - [A rollback after a mended drift was listed as healed](rollback-after-a-mended-drift-is-listed-as-healed.md)
+- [A rollback moved a skip to its loader](rollback-moves-a-skip-to-its-loader.md)
 - [A room that opened slowly was never swept](room-that-opens-slowly-is-never-swept.md)
 - [A seal turns a skip that was named and listed into `agree`](seal-turns-an-old-skip-into-agree.md)
 - [A seal with a parent in flight gets every later range refused](sealed-hole-refuses-every-later-range.md)
@@ -1277,6 +1317,10 @@
 - [A seal refuses a log that has come whole](seal-refuses-a-log-that-came-whole.md)
 - [The cluster was called whole before records that could be read again were copied](whole-before-mended-records-are-copied.md)
 
+## Fixed, tested in `internal/lab/fleet`
+
+- [The day's judge counts the positions of a run that was lost](days-judge-counts-a-lost-runs-positions.md)
+
 ## Fixed, tested in `internal/lab/install`
 
 - [The nodes' Secret outgrew Kubernetes](nodes-secret-outgrows-kubernetes.md)
@@ -1378,6 +1422,7 @@
 - [One unreadable sector kept a whole spool from being sent](one-unreadable-sector-strands-the-whole-spool.md)
 - [One bad bit in a queue's label dropped its whole run](rotten-spool-head-drops-a-whole-run.md)
 - [One bad bit in a spool's words was sent as fact](rotten-spool-word-blames-a-healthy-replica.md)
+- [A spool that was closed on a disk with no inodes forgot that it was partial](stop-with-no-inodes-forgets-that-its-spool-is-partial.md)
 - [A stopped recorder stayed silent once its heir was killed](stopped-recorder-stays-silent-once-its-heir-is-killed.md)
 
 ## Fixed, tested in `internal/send/uplink`
@@ -1450,6 +1495,7 @@
 - [In an upgrade, a crash of the database left recorders of v0.6 with no registry](crash-leaves-old-recorders-no-registry.md)
 - [A failover kept the registry's generation](failover-keeps-the-registrys-generation.md)
 - [A failover to a standby whose table was still logged kept the generation](failover-to-a-still-logged-standby-keeps-the-generation.md)
+- [Many clean restarts of the database forgot a dead server's generation](many-clean-restarts-forget-a-generation.md)
 - [An old recorder vouched for a lost generation](old-recorder-vouches-for-a-lost-generation.md)
 - [The registry kept a useless connection, or never made one](registry-keeps-a-useless-connection.md)
 - [A registry that was restored from a dump kept its generation](restored-dump-keeps-the-generation.md)
@@ -1476,6 +1522,7 @@
 - [`recorder.close()` gave up 5 s after a service's stop signal](close-gives-up-after-a-services-stop-signal.md)
 - [A closed proxy passes for a kill](closed-proxy-passes-for-a-kill.md)
 - [A cold key's drift after equal hashes is refused as expired](cold-drift-after-equal-hash-checks-is-refused-as-expired.md)
+- [A value whose JSON is computed got a sound replica blamed](computed-value-passes-for-its-json.md)
 - [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
 - [A Node server's crash lost a whole run, and its room agreed](crashed-node-server-loses-a-reload-and-the-room-agrees.md)
 - [A Date beside a text like it split a healthy room](date-beside-an-iso-text-splits-a-healthy-room.md)
@@ -1497,8 +1544,11 @@
 - [A Hocuspocus load that failed left its channel and its log open for good](failed-load-leaves-its-channel-and-log-open.md)
 - [A failed restart of `record` dropped whole runs, and their room agreed](failed-restart-of-record-drops-the-runs-that-waited.md)
 - [A failed restart of `record` wiped the tally](failed-restart-of-record-wipes-the-tally.md)
+- [A fetched key lost its `undefined` field](fetched-key-loses-its-undefined-field.md)
 - [After 1,001 holes, each later load of a room was a gap](filled-holes-cost-a-node-room-every-later-load.md)
+- [A fix that read a payload's getter reproduced the damage](getter-of-a-payload-is-reproduced.md)
 - [The module admitted Go releases with faults in their TLS server](go-release-with-tls-faults.md)
+- [A guess that fetched objects were apart confirmed a dropped event](guess-on-fetched-twins-confirms-a-dropped-event.md)
 - [Guesses counted against the reducer](guesses-count-against-the-reducer.md)
 - [Half a line lets its own room agree](half-a-line-lets-its-own-room-agree.md)
 - [A post said healed while a member was out of sight](healed-while-a-member-is-out-of-sight.md)
@@ -1516,9 +1566,11 @@
 - [A late rejection crashed the reducer under the released debugger](late-rejection-crashes-the-released-debugger.md)
 - [On a disk that is three quarters full, a late tail still expired early](late-tail-expires-early-on-a-disk-three-quarters-full.md)
 - [A later skip convicts a parent that was in flight at a seal](later-skip-convicts-a-parent-in-flight-at-a-seal.md)
+- [A library's date was taken for a `Date`](library-date-passes-for-a-date.md)
 - [On Node 24, U+2028 in a text crashed `serveReducer`](line-separator-kills-the-node-reducer.md)
 - [A very long `checkEveryMs` checked every millisecond](long-check-interval-checks-every-millisecond.md)
 - [The marks recalled a key's value for a lineage that had changed, and a sound replica was blamed](marks-recall-a-value-of-another-lineage.md)
+- [A method that a text or a list has too got a sound replica blamed](method-that-a-text-has-too-blames-a-sound-replica.md)
 - [A move with no close to a cut-off server gets `agree`](move-with-no-close-to-a-cut-off-server-gets-agree.md)
 - [No rule fired for one tenant's dead sweeper](no-rule-fires-for-a-tenants-dead-sweeper.md)
 - [Without leave to start a worker, each large line killed `record`](no-worker-permission-kills-record-at-each-large-line.md)
@@ -1535,10 +1587,12 @@
 - [A replay gave one object's `undefined` field to all objects like it](node-undefined-field-spreads-to-its-like.md)
 - [A node with no pod paged nobody](node-with-no-pod-is-never-paged.md)
 - [An object that one value held twice got a sound replica blamed](object-held-twice-in-one-key-blames-a-sound-replica.md)
+- [An object that two keys shared through their `toJSON` was called a drift](object-shared-through-tojson-is-called-a-drift.md)
 - [An object with no prototype got a sound replica blamed](object-with-no-prototype-blames-a-sound-replica.md)
 - [An old run's checks kept a log from expiring](old-runs-checks-keep-a-log-from-ever-expiring.md)
 - [One cluster hides another's missing sweeper, and a pod that never starts fires nothing](one-cluster-hides-anothers-missing-sweeper.md)
 - [One dropped line left every log open at a Node server's stop](one-old-drop-leaves-every-log-open-at-shutdown.md)
+- [One shared constant got a healthy Node room with equal rows refused](one-shared-constant-refuses-a-healthy-room-with-equal-rows.md)
 - [One `record` that held half a line got other servers' rooms refused](one-stuck-recorder-refuses-other-servers-rooms.md)
 - [One Yjs document broke the recorder's close](one-yjs-document-breaks-the-recorders-close.md)
 - [A healthy room was refused if its reducer read an optional field of an instance](optional-field-of-an-instance-refuses-a-healthy-room.md)
@@ -1548,6 +1602,7 @@
 - [A pair agreed while a resync's source was unsent](pair-agrees-while-a-resyncs-source-is-unsent.md)
 - [A plain culprit on a large key took minutes](plain-culprit-on-a-large-key-takes-minutes.md)
 - [A class with a private method made its values gaps](private-method-makes-a-value-a-gap.md)
+- [`rebuild` dropped the history of a Yjs document with `gc: false`](rebuild-drops-a-yjs-documents-history.md)
 - [`rebuild` dropped an event that the fixed reducer defers](rebuild-drops-an-event-that-the-fix-defers.md)
 - [`recorder.close()` closed logs with no last check](recorder-close-skips-the-last-check.md)
 - [One failed write to Redis killed the manual's Hocuspocus server](redis-error-kills-the-guides-server.md)

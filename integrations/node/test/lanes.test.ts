@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { UndefinedFields } from "../src/form.js";
 import { ImmutableLog, Log, serveReducer } from "../src/index.js";
 import { first, immutable, keyedBy, keys, type Board, type Move } from "./lanes.js";
-import { odd } from "./oddities.js";
+import { Moment, odd } from "./oddities.js";
 import { paying } from "./refunds.js";
 import { newRoom, openBug } from "./rig.js";
 
@@ -126,6 +126,13 @@ test("a healthy room is reproduced whose reducer wraps a library's date", openBu
   new Log(room.recorder, { room: "wrapped", replica: "a", state: () => state }).apply({ id: "u:1", payload: "wrap the date" }, odd);
   await room.recorder.close();
   assert.equal(room.run("compare", "--reducer-cmd", "node oddities.js").status, 0);
+});
+
+test("a healthy room doesn't differ whose reducer asks for the class of a library's date", openBug("instanceof-a-library-date-blames-a-sound-replica"), async () => {
+  const [room, state] = [newRoom("asked"), { v: { due: new Moment() } }];
+  new Log(room.recorder, { room: "asked", replica: "a", state: () => state }).apply({ id: "u:1", payload: "ask for the date's class" }, odd);
+  await room.recorder.close();
+  assert.match(String(room.run("compare", "--reducer-cmd", "node oddities.js").status), /^[03]$/);
 });
 
 test("a fix that reads a byte of a payload's Buffer isn't reproduced", openBug("fix-that-reads-a-buffers-byte-is-reproduced"), async () => {

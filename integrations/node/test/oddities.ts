@@ -10,6 +10,13 @@ interface Poll {
 /** Like lodash's, it keeps what is held twice as one. */
 const cloneDeep = <Value>(value: Value): Value => deserialize(serialize(value)) as Value;
 
+/** A library's date. */
+export class Moment {
+  toJSON(): string {
+    return new Date(0).toJSON();
+  }
+}
+
 export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) => {
   const value = state.get("v");
   const does: Record<string, () => unknown> = {
@@ -23,6 +30,7 @@ export const odd: Reducer<string | undefined> = ({ payload = "count" }, state) =
     subtract: () => (value as { sub(n: number): unknown }).sub(5),
     "spell the date": () => (value as { due: Date }).due.toISOString(),
     "wrap the date": () => ((due) => (due.$isDayjsObject ? due : new Date(due)).toISOString())((value as { due: Date & { $isDayjsObject?: true } }).due), // as dayjs does
+    "ask for the date's class": () => (value as { due: unknown }).due instanceof Moment,
     "add one": () => (value as number) + 1,
     "edit the project": () => (value as { project: { edits: number } }).project.edits++,
     "vote in a clone": () => structuredClone(value as { votes: number }[]).map((row, i) => (i === 0 && row.votes++, row)),

@@ -151,3 +151,19 @@ func TestALenderThatMovedInAYoungHoleLeavesTheSkipWithItsLoaderThoughItsNameIsUs
 	found := Must(verdict.Bisect(t.Context(), resumed{r.capture()}, verdict.Query{Room: room, Reducer: r.reducer()}))
 	Equal(t, "the answer", gist(found), "skipped kim:1 on d [k]")
 }
+
+func TestAJoinerThatFillsAnOldHoleLeavesTheSkipWithItsLender(t *testing.T) {
+	OpenBug(t, "joiner-passes-for-a-restarted-lenders-move")
+	r := newLentHole()
+	r.goOn(24, time.Second, r.b, r.d)
+	joiner := r.cast("j")
+	joiner.loads(r.b.frozen(), len(r.b.records))["except"] = lacksTheParent
+	joiner.apply(r.events[0])
+	r.b.loads(r.a.frozen(), len(r.a.records))
+	r.goOn(12, time.Second, r.b, joiner, r.d)
+	r.wait(0)
+	src := r.capture()
+	src.SetMembers(room, "a", "b", "d", "j")
+	found := Must(verdict.Bisect(t.Context(), resumed{src}, verdict.Query{Room: room, Reducer: r.reducer()}))
+	Equal(t, "the answer", gist(found), "skipped kim:1 on b [k]")
+}
