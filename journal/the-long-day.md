@@ -116,3 +116,38 @@ The day now keeps each wrong answer with its truth and export. Small days on six
 | A retention of 100 s | Four listings that the judge took for false drifts. They were real ones, kept past their records and so with no keys. |
 
 **Wrong guesses.** That the six were a regression of the faster `--since`. That the seventh needed expiry, or a lost server.
+
+## Against the release
+
+The same command with seeds 8401 to 8403, in turn on 32 cores of an AMD EPYC. The release's nodes, sweeper and questions ran through `--program`, with the recorders of 68d28ed3. A page's and an acknowledgement's figures are of the worst quarter, unless the row names one. Pages include waits for a skipped event, unless the row says otherwise.
+
+| | The release, b9afdfe7 | 68d28ed3 |
+| --- | --- | --- |
+| Runs held | None | None |
+| Logs lost or changed | 0, 0, 0 | 0, 0, 0 |
+| **Wrong answers** | 0, **1**, 0 of 14,178 | 0, 0, 0 of 14,207 |
+| Questions that ran out of time or failed | 205, 191, 168 | 2, 2, 6 |
+| Pages right: two hashes, % | 98.1, 98.9, 99.5 | 99.1, 99.1, 100 |
+| ... `--live` | 97.2, 98.7, 99.3 | 99.1, 99.1, 100 |
+| ... bare | 92.5, 95.9, 94.4 | 98.9, 99.1, 100 |
+| Healthy rooms that agree, % | 82.3, 85.6, 86.9 | 99.2, 100, 100 |
+| An `agree`'s p99, s | 11.4, 9.8, 5.6 | 0.47, 0.61, 2.8 |
+| Splits unlisted | 58 of 659, 260 of 594, 234 of 540 | 4 of 635, 3 of 617, 1 of 587 |
+| A split is listed, p99, s | 181, 207, 188 | 31, 27, 24 |
+| A page's p99, s | 13.8, 12.6, 12.4 | 1.0, 1.6, 1.2 |
+| ... with a node down, less waits for a skip | 12.8, 9.4, 12.3 | 0.43, 1.07, 0.40 |
+| An acknowledgement's p99, s | 16, 3.5, 2.3 | 0.56, 0.66, 0.95 |
+| The sweeper's longest lag, s | 350, 344, 270 | 33, 54, 75 |
+| The nodes' µs a record | 25.9, 24.1, 21.8 | 12.2, 13.3, 12.2 |
+| Records saved a second, thousands | 214, 281, 310 | 317, 317, 316 |
+| Cores stolen by the host, worst quarter | **15.41**, 0.79, 0.16 | 0.02, 0.06, 0.03 |
+
+The host took up to 15 cores from the release's first run, so its times say little. Each of the release's runs also warned that not only the cluster was the limit: the day began before the old rooms were swept, and the real rooms left 67%, 15% and 5% of their records unmade. No run of 68d28ed3 had that warning. It still misses the target for a page, and its sweeper's lag is longer in the last quarter than in the first.
+
+The wrong answer was the release's, on seed 8402. Only these lines about it were kept, and not the answer's own text:
+
+```text
+lab bench day: 1 answers or posts were wrong, and 0 questions got an error
+  page, --live                 380    99.2%  1049 / 8049 / 12713 ms      unanswered: 2; wrong: 1
+  1 wrong (page, --live: 1)
+```
