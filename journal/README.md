@@ -92,6 +92,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Guesses and healing](guesses-and-healing.md) | Which guesses still supported a name or a healing, and when does a rollback heal nothing? |
 | [The closing rooms](closing-rooms.md) | How many generated rooms got a wrong answer on the last code, and why? |
 | [The closing runs](closing-runs.md) | How are the two largest benchmarks run, what did one machine show, and what is left for many? |
+| [The closing checks of v0.7](last-checks.md) | Which checks ran on the last code, and which failed? |
 | [The day on separate machines](the-day-on-separate-machines.md) | Which cluster holds the whole day through real recorders, for how long, and how far toward ten times? |
 | [Sharding](sharding.md) | By room, or by server? What did twelve and fifty machines show? |
 | [Transport](transport.md) | Framed TCP or gRPC? |

@@ -147,3 +147,5 @@ None of these was traced.
 - Erasing on a full disk logged "a block is damaged" for the erased rooms.
 - During the import of a file, an unrelated room with no list of members was refused "since 1969-12-31".
 - One `cat` of 90 exited 2 with a node down, and `bisect --case` once did as records expired. No event was missing.
+- **`diff --at` printed a closed member's young hole as a difference** in 9 rooms of 15, where plain `diff` refuses. [The closing checks](last-checks.md) saw a late parent in `diff` twice.
+- By reading, a held state's move leaves out an id's padding, so whole-state rooms with records of both releases may share a replay.

@@ -337,3 +337,9 @@ A model that wrote none of these read the changes since 0d0c8e07. A finding rest
 | "a class's members are read once for an event" | Stricter: it bounds listings of names as well as looks. The tests of members that a class gains later now go through two events, and add a getter in a method's place. They no longer cover one that is gained between two reads of one event. |
 | "a replay of an instance is doubted only if it looks for what a class may have" | As exact, for a changed rule. A text's `split` must now be doubted, which guards against a false culprit and costs a conviction. `String`, `push` and an index still must not be. |
 | `TestAReturningNodeExpiresNothingThatHidesAShorterCopy` | As strict: its setup gains one saved record of another room, and its demands are the same. **But neither form caught its bug.** With `isReturning` taken out of `horizon`, the new one passed nine runs of nine, and the old one six of six. Why wasn't traced, so this test isn't known to guard that fix. |
+
+## The tests of programs older than v0.6
+
+A model that wrote neither change read a5fe7742's replaced tests, and the tightened `checkSilence`.
+
+Those tests are as strict for what remains, but for one. A deleted test of bundles had sent a foreign room among allowed ones, which a plain pack can hold too. `TestEveryRunOfAPackKeepsToThePrefix` now does, and fails if only a pack's first room is checked. `checkSilence` is stricter, by reading.

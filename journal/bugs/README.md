@@ -47,6 +47,7 @@
 - [Quiet rooms with large values take far more disk until their merge (open)](quiet-rooms-with-large-values-swell-until-their-merge.md)
 - [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
 - [A rate enlarges a rounding past its bound (open)](rate-enlarges-a-rounding-past-its-bound.md)
+- [Four queries of one room stopped capture for all (open in part)](reads-of-one-room-starve-capture.md)
 - [A reducer that changes and keeps its name inherits the marks](reducer-that-keeps-its-name-inherits-the-marks.md)
 - [A stopped run turns off Immer's freezing in the host (open in part)](redux-broken-off-replay-turns-off-immers-freezing.md)
 - [Beside a `null` member, an event that uses a `Date` left a gap (open in part)](redux-null-member-beside-a-date-leaves-a-gap.md)
@@ -56,6 +57,7 @@
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
 - [A rollback that misleads two witnesses passes for a restart (open)](rollback-that-misleads-two-witnesses.md)
 - [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
+- [A room that opened slowly was never swept (open in part)](room-that-opens-slowly-is-never-swept.md)
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
 - [Some odd splits still make a page read far back](some-odd-splits-take-a-full-pass.md)
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
@@ -93,10 +95,6 @@
 ## Fixed, tested in `internal/capture/node/internal/holdings`
 
 - [A sound run at the edge of retention was once refused as `chain`](rising-floor-reads-as-a-broken-chain.md)
-
-## Fixed, tested in `internal/capture/node/internal/readers`
-
-- [Four queries of one room stopped capture for all](reads-of-one-room-starve-capture.md)
 
 ## Fixed, tested in `internal/capture/node/keepsakes`
 
@@ -1194,7 +1192,6 @@
 - [After a sweeper's wrong reducer is put right, splits are never listed or posted, and `/healthz` stays 503](right-reducer-never-lists-what-the-wrong-one-swept.md)
 - [A rollback after a mended drift was listed as healed](rollback-after-a-mended-drift-is-listed-as-healed.md)
 - [A rollback moved a skip to its loader](rollback-moves-a-skip-to-its-loader.md)
-- [A room that opened slowly was never swept](room-that-opens-slowly-is-never-swept.md)
 - [A seal turns a skip that was named and listed into `agree`](seal-turns-an-old-skip-into-agree.md)
 - [A seal with a parent in flight gets every later range refused](sealed-hole-refuses-every-later-range.md)
 - [A drifted source's second check convicted its loader](second-check-of-a-drifted-source-convicts-its-loader.md)

@@ -1,4 +1,4 @@
-# Four queries of one room stopped capture for all
+# Four queries of one room stopped capture for all (open in part)
 
 **Found by** a model tester of stalls (D14).
 
@@ -21,3 +21,5 @@ node: in one run acknowledgements took 2.6 s at most.
 **Did capture get dearer?** The script's own load once proved too much for one core where eaa506e6 just held it. At a tenth of that rate, on the same two cores in turn, the nodes took 13.6 s of CPU in 30 s against 13.1, and the recorders 11.9 against 12.1. That is one run each, and shows no large change.
 
 **At its full load** the script has now passed, in one run: 111,000 to 133,000 records saved a second, and acknowledgements within 1.5 s.
+
+**Open.** Its script, D14, showed again in three runs of three, on e0e3f7ef and later: acknowledgements took up to 14 to 17 s. The cores were shared, and the script once found them too slow for its load. On the same cores b9afdfe7 passed, in one run, so it may be a regression. That wasn't traced.

@@ -6,6 +6,8 @@ var scripts = map[string]string{
 	"reopening-a-log-often-lags-for-minutes":  "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 	"acks-lag-after-an-outage":                "known/acks-lag-after-an-outage",
 	"nodes-cannot-be-added-in-an-overload":    "edge/nodes-cannot-be-added-in-an-overload",
+	"room-that-opens-slowly-is-never-swept":   "stalls/room-that-opens-slowly-is-never-swept",
+	"reads-of-one-room-starve-capture":        "stalls/reads-of-one-room-starve-capture",
 	"until-inside-a-partition-replays-it-all": "known/until-inside-a-partition-replays-it-all",
 }
 
